@@ -1,0 +1,156 @@
+// Package identity manages what a node keeps outside its data directory: its
+// certificate, the cluster's CA, and the addresses of the storage nodes.
+package identity
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quillfern/snapws/internal/durable"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	trustFileName = "ca.pem"
+	// The certificate and its key share a file, so that one rename rotates both.
+	nodeFileName       = "node.pem"
+	membershipFileName = "members.json"
+)
+
+// Role is what a certificate permits.
+type Role string
+
+// The roles.
+const (
+	Storage  Role = "storage"
+	Executor Role = "executor"
+)
+
+// getServerName returns the DNS name in every certificate of the role. Clients verify
+// the role and not the host, so an address can change without a new certificate.
+func (r Role) getServerName() string { return string(r) + ".snapws.invalid" }
+
+// Subject is the holder of a node certificate.
+type Subject struct {
+	Name string
+	Role Role
+	Zone string
+}
+
+// GetSubject returns the holder of a verified certificate.
+func GetSubject(certificate *x509.Certificate) Subject {
+	name := certificate.Subject
+	return Subject{Name: name.CommonName, Role: Role(getFirst(name.OrganizationalUnit)), Zone: getFirst(name.Locality)}
+}
+
+func getFirst(values []string) string {
+	if len(values) == 0 {
+		return ""
+	}
+	return values[0]
+}
+
+// Identity is a node's own identity. It reads its files for each new
+// connection, so a rotated certificate or CA needs no restart.
+type Identity struct {
+	Subject
+	ClusterID string
+	Directory string
+}
+
+// Load reads the identity in directory.
+func Load(directory string) (*Identity, error) {
+	identity := &Identity{Directory: directory}
+	config, err := identity.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	leaf := config.Certificates[0].Leaf
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {
+		return nil, fmt.Errorf("verify the certificate in %q: %w", directory, err)
+	}
+	identity.Subject, identity.ClusterID = GetSubject(leaf), getFirst(leaf.Subject.Organization)
+	return identity, nil
+}
+
+func (i *Identity) loadConfig() (*tls.Config, error) {
+	nodePEM, nodeErr := os.ReadFile(filepath.Join(i.Directory, nodeFileName))
+	trustPEM, trustErr := os.ReadFile(filepath.Join(i.Directory, trustFileName))
+	if err := errors.Join(nodeErr, trustErr); err != nil {
+		return nil, fmt.Errorf("read the node identity: %w", err)
+	}
+	certificate, err := tls.X509KeyPair(nodePEM, nodePEM)
+	if err != nil {
+		return nil, fmt.Errorf("parse %s in %q: %w", nodeFileName, i.Directory, err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(trustPEM) {
+		return nil, fmt.Errorf("%s in %q has no certificate", trustFileName, i.Directory)
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
+		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		// Full records from the start: bulk streams are short and run inside a data center.
+		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
+	}, nil
+}
+
+// GetExpiry returns when the current certificate expires.
+func (i *Identity) GetExpiry() (time.Time, error) {
+	config, err := i.loadConfig()
+	if err != nil {
+		return time.Time{}, err
+	}
+	return config.Certificates[0].Leaf.NotAfter, nil
+}
+
+// NewServerConfig returns a configuration that accepts only clients of this cluster.
+func (i *Identity) NewServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
+	}
+}
+
+// NewClientConfig returns the configuration for one connection to a server of this cluster that has serverRole.
+func (i *Identity) NewClientConfig(serverRole Role) (*tls.Config, error) {
+	config, err := i.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.ServerName = serverRole.getServerName()
+	return config, nil
+}
+
+// WriteMembership stores the storage nodes that the node in directory contacts at start.
+func WriteMembership(directory string, membership *pb.Membership) error {
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(membership)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(directory, membershipFileName), append(data, '\n'), 0o644)
+}
+
+// ReadMembership is the inverse of WriteMembership.
+func ReadMembership(directory string) (*pb.Membership, error) {
+	path := filepath.Join(directory, membershipFileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the storage addresses: %w", err)
+	}
+	membership := &pb.Membership{}
+	if err := protojson.Unmarshal(data, membership); err != nil {
+		return nil, fmt.Errorf("parse %q: %w", path, err)
+	}
+	if len(membership.GetMembers()) == 0 {
+		return nil, fmt.Errorf("%q lists no storage node", path)
+	}
+	return membership, nil
+}

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/quillfern/snapws/internal/identity"
+)
+
+const (
+	// serverIdleTimeout exceeds clientIdleTimeout, so a client never sends on a connection that the server is closing.
+	serverIdleTimeout = 2 * clientIdleTimeout
+	headerTimeout     = 30 * time.Second
+	shutdownTimeout   = 200 * time.Millisecond
+)
+
+var certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "snapws_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
+})
+
+type peerKey struct{}
+
+// GetPeer returns the authenticated sender of the request that ctx belongs to.
+func GetPeer(ctx context.Context) identity.Subject {
+	subject, _ := ctx.Value(peerKey{}).(identity.Subject)
+	return subject
+}
+
+// RequireRole refuses requests from nodes that have another role.
+func RequireRole(role identity.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if peer := GetPeer(request.Context()); peer.Role != role {
+			http.Error(writer, fmt.Sprintf("node %q has role %q, and this endpoint requires %q", peer.Name, peer.Role, role), http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// Serve serves handler to the cluster's nodes until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, handler http.Handler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go reportExpiry(ctx, self)
+	return ServeHTTP(ctx, tls.NewListener(listener, self.NewServerConfig()), &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if checkVersion(writer, request) {
+				peer := identity.GetSubject(request.TLS.PeerCertificates[0])
+				handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerKey{}, peer)))
+			}
+		}),
+	})
+}
+
+func reportExpiry(ctx context.Context, self *identity.Identity) {
+	for ctx.Err() == nil {
+		expiry, err := self.GetExpiry()
+		if err != nil {
+			slog.Error("cannot read the node certificate", "error", err)
+		}
+		certificateExpiry.Set(float64(expiry.Unix()))
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Minute):
+		}
+	}
+}
+
+// ServeHTTP runs server with the common timeouts until ctx ends. Running requests get a short time to finish.
+func ServeHTTP(ctx context.Context, listener net.Listener, server *http.Server) error {
+	server.ReadHeaderTimeout, server.IdleTimeout = headerTimeout, serverIdleTimeout
+	server.ErrorLog = slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	select {
+	case err := <-served:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	_ = server.Shutdown(shutdownContext) // Close ends whatever outlasts the timeout.
+	return server.Close()
+}
+
+// ServeMetrics serves /metrics, /healthz, /readyz and /debug/pprof without TLS
+// until ctx ends. It does nothing if address is empty.
+func ServeMetrics(ctx context.Context, address string, checkReady func() error) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("listen for metrics: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/metrics", promhttp.Handler())
+	mux.HandleFunc("/healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("/readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if err := checkReady(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	})
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return ServeHTTP(ctx, listener, &http.Server{Handler: mux})
+}

@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"fmt"
+	"net/http"
+)
+
+const (
+	versionHeader = "Snapws-Protocol"
+	// protocolVersion changes when nodes of two builds can no longer work together.
+	protocolVersion = "1"
+)
+
+type versionSender struct{ *http.Transport }
+
+func (s versionSender) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set(versionHeader, protocolVersion)
+	response, err := s.Transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusUpgradeRequired {
+		_ = response.Body.Close()
+		return nil, fmt.Errorf("%w: %s uses protocol version %q and this node uses %q; upgrade the older one",
+			ErrNotConnected, request.URL.Host, response.Header.Get(versionHeader), protocolVersion)
+	}
+	return response, err
+}
+
+// checkVersion answers a request of another protocol version and returns false.
+func checkVersion(writer http.ResponseWriter, request *http.Request) bool {
+	if request.Header.Get(versionHeader) == protocolVersion {
+		return true
+	}
+	writer.Header().Set(versionHeader, protocolVersion)
+	http.Error(writer, "this node requires "+versionHeader+": "+protocolVersion, http.StatusUpgradeRequired)
+	return false
+}
