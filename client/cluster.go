@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Prefetch caches the workspace's newest generation on this executor, and returns its number.
+func (c *Client) Prefetch(ctx context.Context, workspace string) (uint64, error) {
+	response, err := query(ctx, c, c.service.Prefetch, &pb.WorkspaceRequest{Workspace: workspace})
+	return response.GetGeneration(), err
+}
+
+// Location is an executor that has cached a generation of a workspace.
+type Location struct {
+	Name       string `json:"name"`
+	Zone       string `json:"zone"`
+	Generation uint64 `json:"generation"`
+	Complete   bool   `json:"complete"`
+}
+
+// Locate lists the executors that hold the workspace, best first.
+func (c *Client) Locate(ctx context.Context, workspace string) ([]Location, error) {
+	response, err := query(ctx, c, c.service.Locate, &pb.WorkspaceRequest{Workspace: workspace})
+	return convertAll(response.GetExecutors(), func(location *pb.ExecutorLocation) Location {
+		return Location{location.GetName(), location.GetZone(), location.GetGeneration(), location.GetComplete()}
+	}), err
+}
+
+// Collect runs collection, compaction and re-encoding for a workspace ("" for all), waits for them, and returns the bytes freed.
+func (c *Client) Collect(ctx context.Context, workspace string) (int64, error) {
+	response, err := query(ctx, c, c.service.Collect, &pb.CollectRequest{Workspace: workspace})
+	return response.GetFreedBytes(), err
+}
+
+// Verify rereads every retained generation of a workspace ("" for all) from storage, and returns the problems found.
+func (c *Client) Verify(ctx context.Context, workspace string) ([]string, error) {
+	response, err := query(ctx, c, c.service.Verify, &pb.VerifyRequest{Workspace: workspace})
+	return append([]string{}, response.GetProblems()...), err
+}
+
+// The states of a storage node.
+const (
+	StateReady       = "ready"
+	StateRecovering  = "recovering"
+	StateUnreachable = "unreachable"
+)
+
+// Node is the status of a storage node.
+type Node struct {
+	Name         string `json:"name"`
+	Zone         string `json:"zone"`
+	State        string `json:"state"`
+	Address      string `json:"address"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// Membership is "voter", "joining" or "leaving".
+	Membership string `json:"membership"`
+}
+
+// ClusterStatus is the status of the storage nodes. Leader is "" if there is none.
+type ClusterStatus struct {
+	Leader string `json:"leader"`
+	Nodes  []Node `json:"nodes"`
+}
+
+// GetClusterStatus asks each storage node for its status. It needs no quorum.
+func (c *Client) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
+	status, err := query(ctx, c, c.service.GetClusterStatus, &pb.GetClusterStatusRequest{})
+	return ClusterStatus{status.GetLeader(), convertAll(status.GetNodes(), func(node *pb.NodeStatus) Node {
+		membership := strings.ToLower(strings.TrimPrefix(node.GetMemberStatus().String(), "MEMBER_STATUS_"))
+		return Node{node.GetName(), node.GetZone(), node.GetState(), node.GetAddress(), node.GetAppliedIndex(), membership}
+	})}, err
+}
+
+// OpenMount is a mount on any executor, as storage records it.
+type OpenMount struct {
+	ID         string            `json:"mount_id"`
+	Executor   string            `json:"executor"`
+	Workspace  string            `json:"workspace"`
+	Generation uint64            `json:"generation"`
+	OpenedTime time.Time         `json:"opened_time"`
+	Labels     map[string]string `json:"labels"`
+}
+
+// ListOpenMounts returns the mounts of all executors.
+func (c *Client) ListOpenMounts(ctx context.Context) ([]OpenMount, error) {
+	mounts := []OpenMount{}
+	request := &pb.ListOpenMountsRequest{}
+	for {
+		response, err := query(ctx, c, c.service.ListOpenMounts, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, info := range response.GetMounts() {
+			request.After = info.GetMountId()
+			mounts = append(mounts, OpenMount{
+				hex.EncodeToString(info.GetMountId()), info.GetExecutor(), info.GetWorkspace(), info.GetGeneration(),
+				time.Unix(0, info.GetOpenedNs()).UTC(), convertLabels(info.GetLabels()),
+			})
+		}
+		if !response.GetMore() || len(response.GetMounts()) == 0 {
+			return mounts, nil
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// Code classifies an Error. It is an error itself, for use as in errors.Is(err, client.ErrConflict).
+type Code string
+
+// Codes after which nothing was committed or discarded, and repeating the call does not help.
+const (
+	ErrNotFound           = Code(apierror.NotFound)
+	ErrAlreadyExists      = Code(apierror.AlreadyExists)
+	ErrInvalidArgument    = Code(apierror.InvalidArgument)
+	ErrLimitExceeded      = Code(apierror.LimitExceeded)
+	ErrPermissionDenied   = Code(apierror.PermissionDenied)
+	ErrUncommittedChanges = Code(apierror.UncommittedChanges)
+	ErrBaseExpired        = Code(apierror.BaseExpired)
+	ErrCommandFailed      = Code(apierror.CommandFailed)
+	ErrInternal           = Code(apierror.Internal)
+	// ErrConflict comes with Error.Conflicts. The mount keeps its changes.
+	ErrConflict = Code(apierror.Conflict)
+)
+
+// Retryable codes: nothing was mounted, and the request will never be applied.
+const (
+	ErrUnavailable = Code(apierror.Unavailable)
+	ErrBusy        = Code(apierror.Busy)
+	ErrNoSpace     = Code(apierror.NoSpace)
+)
+
+// ErrOutcomeUnknown means that the request may be applied. Another Commit of the
+// mount, or a repeat with the same RequestID, returns its one true result.
+const ErrOutcomeUnknown = Code(apierror.OutcomeUnknown)
+
+func (c Code) Error() string { return string(c) }
+
+// IsRetryable reports whether repeating the call can succeed.
+func (c Code) IsRetryable() bool { return apierror.Code(c).IsRetryable() }
+
+// Error is the error of every call.
+type Error struct {
+	Code      Code
+	Message   string
+	Conflicts []Conflict
+	cause     error
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Unwrap returns the local cause, such as context.DeadlineExceeded, if there is one.
+func (e *Error) Unwrap() error { return e.cause }
+
+// Is matches the error's Code.
+func (e *Error) Is(target error) bool { return target == error(e.Code) }
+
+// GetCode returns the code of the Error in err's chain: "" for nil, and ErrInternal if there is none.
+func GetCode(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.Code
+	}
+	return ErrInternal
+}
+
+func newError(code Code, format string, arguments ...any) *Error {
+	cause := fmt.Errorf(format, arguments...)
+	return &Error{Code: code, Message: cause.Error(), cause: cause}
+}

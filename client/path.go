@@ -1,0 +1,114 @@
+package client
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"unicode/utf8"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// ChangeKind says what happened to a path.
+type ChangeKind string
+
+// The kinds of change.
+const (
+	Added    ChangeKind = "added"
+	Modified ChangeKind = "modified"
+	Deleted  ChangeKind = "deleted"
+)
+
+// Change is one changed path.
+type Change struct {
+	Path string     `json:"path"`
+	Kind ChangeKind `json:"kind"`
+}
+
+// SkippedPath is a path that was not saved.
+type SkippedPath struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// Conflict is a path that another commit changed after the mount's base.
+type Conflict struct {
+	Path       string `json:"path"`
+	Generation uint64 `json:"generation"`
+	Author     string `json:"author"`
+}
+
+// rawPath carries a path that a JSON string cannot.
+type rawPath struct {
+	PathBase64 []byte `json:"path_base64,omitempty"`
+}
+
+func newRawPath(path string) rawPath {
+	if utf8.ValidString(path) {
+		return rawPath{}
+	}
+	return rawPath{[]byte(path)}
+}
+
+// MarshalJSON adds path_base64 if Path is not UTF-8.
+func (c Change) MarshalJSON() ([]byte, error) {
+	type fields Change
+	return json.Marshal(struct {
+		fields
+		rawPath
+	}{fields(c), newRawPath(c.Path)})
+}
+
+// MarshalJSON adds path_base64 if Path is not UTF-8.
+func (s SkippedPath) MarshalJSON() ([]byte, error) {
+	type fields SkippedPath
+	return json.Marshal(struct {
+		fields
+		rawPath
+	}{fields(s), newRawPath(s.Path)})
+}
+
+// MarshalJSON adds path_base64 if Path is not UTF-8.
+func (c Conflict) MarshalJSON() ([]byte, error) {
+	type fields Conflict
+	return json.Marshal(struct {
+		fields
+		rawPath
+	}{fields(c), newRawPath(c.Path)})
+}
+
+// MarshalJSON adds path_base64 if Path is not UTF-8.
+func (m Mount) MarshalJSON() ([]byte, error) {
+	type fields Mount
+	return json.Marshal(struct {
+		fields
+		rawPath
+	}{fields(m), newRawPath(m.Path)})
+}
+
+func convertChange(change *pb.PathChange) Change {
+	return Change{string(change.GetPath()), ChangeKind(change.GetKind())}
+}
+
+func convertSkipped(skipped *pb.SkippedPath) SkippedPath {
+	return SkippedPath{string(skipped.GetPath()), skipped.GetReason()}
+}
+
+func convertConflict(conflict *pb.Conflict) Conflict {
+	return Conflict{string(conflict.GetPath()), conflict.GetGeneration(), conflict.GetAuthor()}
+}
+
+func encodePaths(paths []string) [][]byte {
+	return convertAll(paths, func(path string) []byte { return []byte(path) })
+}
+
+// encodeDirectory resolves a local directory against the working directory, which the executor does not share.
+func encodeDirectory(directory string) ([]byte, error) {
+	if directory == "" {
+		return nil, newError(ErrInvalidArgument, "directory is empty")
+	}
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, newError(ErrInvalidArgument, "resolve directory %q: %w", directory, err)
+	}
+	return []byte(absolute), nil
+}
