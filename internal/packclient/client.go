@@ -1,0 +1,118 @@
+// Package packclient writes chunks to the storage nodes as packs and reads them
+// back. Executors and storage nodes both use it. One Client serves a whole
+// process, because its limits bound the memory of all calls together.
+package packclient
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	// uploadMemoryLimit bounds the packs that are being built or sent.
+	uploadMemoryLimit = 224 << 20
+	// maxConcurrentSpans bounds the range reads in flight. Each holds at most maxSpanSize and one decoded frame.
+	maxConcurrentSpans = 64
+	// maxConcurrentHedges bounds the reads that are hedged at once, and so the duplicate
+	// bytes when everything is slow because a link or the processor is saturated.
+	maxConcurrentHedges = 2
+	// maxConcurrentReconstructions bounds the reads that hold a buffer for each of k shards.
+	maxConcurrentReconstructions = 16
+	maxConcurrentResolves        = 32
+
+	// defaultRetryTimeout is how long a call repeats failed requests without any progress.
+	defaultRetryTimeout = 20 * time.Second
+)
+
+// FetchBytes counts the bytes that this process received, by source: "storage" or "peer".
+var FetchBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "snapws_fetch_bytes_total", Help: "Bytes of workspace content received.",
+}, []string{"source"})
+
+var (
+	storageFetchBytes = FetchBytes.WithLabelValues("storage")
+	_                 = FetchBytes.WithLabelValues("peer")
+
+	hedgeCount = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_pack_hedges_total", Help: "Pack requests that were started because another one was slow.",
+	})
+	reconstructedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_pack_reconstructed_bytes_total", Help: "Pack bytes that were computed from parity.",
+	})
+)
+
+// Cluster tells a Client which storage nodes exist.
+type Cluster interface {
+	GetMembership() *pb.Membership
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	// RetryTimeout is how long a call repeats failed requests without any progress. Set it before the first call.
+	RetryTimeout time.Duration
+
+	httpClient *http.Client
+	cluster    Cluster
+	zone       string
+	health     healthTracker
+
+	uploadMemory, spanSlots, reconstructionSlots, resolveSlots *semaphore.Weighted
+	hedgeSlots                                                 chan struct{}
+}
+
+// New returns a Client for a node in zone.
+func New(httpClient *http.Client, cluster Cluster, zone string) *Client {
+	return &Client{
+		RetryTimeout: defaultRetryTimeout, httpClient: httpClient, cluster: cluster, zone: zone,
+		health:              healthTracker{suspects: map[uint64]suspicion{}, readLatency: minHedgeDelay},
+		uploadMemory:        semaphore.NewWeighted(uploadMemoryLimit),
+		spanSlots:           semaphore.NewWeighted(maxConcurrentSpans),
+		reconstructionSlots: semaphore.NewWeighted(maxConcurrentReconstructions),
+		resolveSlots:        semaphore.NewWeighted(maxConcurrentResolves),
+		hedgeSlots:          make(chan struct{}, maxConcurrentHedges),
+	}
+}
+
+// GetService returns an RPC client for one member.
+func (c *Client) GetService(member *pb.Member) pbconnect.PackServiceClient {
+	return pbconnect.NewPackServiceClient(c.httpClient, "https://"+member.GetAddress())
+}
+
+// ConvertError returns the error that member sent, or classifies a failure of the transport as unavailable.
+func ConvertError(member *pb.Member, err error) error {
+	if err == nil {
+		return nil
+	}
+	code := apierror.Unavailable
+	if sent, ok := apierror.FromConnect(err); ok {
+		code, err = sent.Code, sent
+	}
+	return apierror.New(code, "node %s: %w", member.GetName(), err)
+}
+
+// retryRequests repeats operation for RetryTimeout, or until it returns a backoff.Permanent error.
+func (c *Client) retryRequests(ctx context.Context, operation func() error) error {
+	policy := &backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: time.Second}
+	var lastErr error
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		err := operation()
+		if ctx.Err() == nil {
+			lastErr = err
+		}
+		return struct{}{}, err
+	}, backoff.WithBackOff(policy), backoff.WithMaxElapsedTime(c.RetryTimeout))
+	if err != nil && ctx.Err() != nil && lastErr != nil {
+		return apierror.New(apierror.Unavailable, "%w; last failure: %v", ctx.Err(), lastErr) //nolint:errorlint // The code of lastErr must not classify the result.
+	}
+	return err
+}

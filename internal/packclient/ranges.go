@@ -1,0 +1,202 @@
+package packclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxSpanSize bounds one range read.
+	maxSpanSize = 1 << 20
+	// maxHedgePostponements bounds how long a read that still receives bytes goes without a hedge.
+	maxHedgePostponements = 4
+	// wholePackConcurrency is the number of parallel reads of ReadPack.
+	wholePackConcurrency = 8
+)
+
+// packReader reads ranges of one pack from its holders.
+type packReader struct {
+	client *Client
+	layout pack.Layout
+	// holders are the members that the record lists, and shardIndexes maps their IDs to their shards.
+	holders      []*pb.Member
+	shardIndexes map[uint64]uint32
+}
+
+func (c *Client) newPackReader(record *pb.Pack) (*packReader, error) {
+	layout, err := pack.ParseLayout(record)
+	if err != nil {
+		return nil, err
+	}
+	reader := &packReader{client: c, layout: layout, shardIndexes: map[uint64]uint32{}}
+	membership := c.cluster.GetMembership()
+	for _, shard := range record.GetShards() {
+		if member := redundancy.FindMember(membership, shard.GetNodeId()); member != nil {
+			reader.holders, reader.shardIndexes[member.GetId()] = append(reader.holders, member), shard.GetIndex()
+		}
+	}
+	return reader, nil
+}
+
+// ReadIndex reads a pack's index. It tries each holder once.
+func (c *Client) ReadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, error) {
+	reader, err := c.newPackReader(record)
+	if err != nil {
+		return nil, err
+	}
+	var index *pack.Index
+	data := make([]byte, pack.GetIndexSize(reader.layout.ChunkCount))
+	err = reader.readVerified(ctx, reader.layout.FrameBytes, data, func() (err error) {
+		index, err = pack.ParseIndex(reader.layout, data)
+		return err
+	})
+	return index, err
+}
+
+// ReadPack reads a whole pack and verifies every chunk of it. It tries each holder once.
+// The caller bounds how many results exist at once.
+func (c *Client) ReadPack(ctx context.Context, record *pb.Pack) (pack.Layout, []byte, error) {
+	reader, err := c.newPackReader(record)
+	if err != nil {
+		return pack.Layout{}, nil, err
+	}
+	data := make([]byte, reader.layout.GetPackSize())
+	err = reader.readVerified(ctx, 0, data, func() error {
+		return pack.Walk(reader.layout, data, func(chunk.Ref, []byte) error { return nil })
+	})
+	return reader.layout, data, err
+}
+
+// readVerified fills destination from offset in the pack and calls verify. Holders check their
+// own blocks, so verify rarely returns chunk.ErrCorrupt; then the read is repeated without some holders.
+func (r *packReader) readVerified(ctx context.Context, offset int, destination []byte, verify func() error) error {
+	holders := r.client.preferOwnZone(shuffleMembers(slices.Clone(r.holders)))
+	if err := r.readRange(ctx, holders, offset, destination); err != nil {
+		return fmt.Errorf("read pack %s: %w", r.layout.PackID, err)
+	}
+	err := verify()
+	for index := 0; index < len(holders) && errors.Is(err, chunk.ErrCorrupt); index++ {
+		// Use one replica at a time, or all shards but one.
+		subset := holders[len(holders)-1-index:][:1]
+		if !r.layout.IsReplicated() {
+			subset = slices.Delete(slices.Clone(holders), index, index+1)
+		}
+		if r.readRange(ctx, subset, offset, destination) == nil {
+			err = verify()
+		}
+	}
+	if errors.Is(err, chunk.ErrCorrupt) {
+		return apierror.New(apierror.Unavailable, "no holder of pack %s returned valid data: %w", r.layout.PackID, err)
+	}
+	return err
+}
+
+// readRange fills destination from offset in the pack, in parts that each lie within one data shard.
+func (r *packReader) readRange(ctx context.Context, holders []*pb.Member, offset int, destination []byte) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(wholePackConcurrency)
+	for shardSize := r.layout.GetShardSize(); len(destination) > 0; {
+		shardIndex, shardOffset := offset/shardSize, offset%shardSize
+		part := destination[:min(len(destination), shardSize-shardOffset, maxSpanSize)]
+		group.Go(func() error { return r.readPart(ctx, holders, uint32(shardIndex), shardOffset, part) })
+		offset, destination = offset+len(part), destination[len(part):]
+	}
+	return group.Wait()
+}
+
+// readPart fills destination from one data shard: from a holder of it, or else by reconstruction.
+func (r *packReader) readPart(ctx context.Context, holders []*pb.Member, shardIndex uint32, offset int, destination []byte) error {
+	var candidates, others []*pb.Member
+	for _, holder := range holders {
+		if r.shardIndexes[holder.GetId()] == shardIndex {
+			candidates = append(candidates, holder)
+		} else {
+			others = append(others, holder)
+		}
+	}
+	if !r.layout.IsReplicated() {
+		candidates = append(candidates, nil)
+	}
+
+	// The first attempt writes to destination, and each later one to its own buffer.
+	buffers := make([][]byte, len(candidates))
+	defer releaseBuffers(buffers)
+	var isDestinationUsed, hasReceived, isBusy atomic.Bool
+	onReceive := func() { hasReceived.Store(true) }
+	postponementCount := 0
+	succeeded, err := r.client.runHedged(ctx, hedgedRequest{
+		candidates: candidates, requiredCount: 1, slots: r.client.hedgeSlots,
+		getDelay: func(time.Duration) time.Duration { return r.client.health.getReadHedgeDelay() },
+		isProgressing: func() bool {
+			postponementCount++
+			return hasReceived.Swap(false) && postponementCount <= maxHedgePostponements
+		},
+		attempt: func(ctx context.Context, index int) error {
+			buffer := destination
+			if isDestinationUsed.Swap(true) {
+				buffer = pool.Get(len(destination))
+				buffers[index] = buffer
+			}
+			if candidates[index] == nil {
+				if isBusy.Load() {
+					return apierror.New(apierror.Busy, "reconstruction would add load")
+				}
+				return r.reconstructPart(ctx, others, shardIndex, offset, buffer, onReceive)
+			}
+			err := r.client.getShardRange(ctx, candidates[index], pack.ShardID{Layout: r.layout.ID, Index: shardIndex}, offset, buffer, onReceive)
+			isBusy.Store(apierror.HasCode(err, apierror.Busy))
+			return err
+		},
+	})
+	if err == nil {
+		copy(destination, buffers[succeeded[0]])
+	}
+	return err
+}
+
+// reconstructPart computes a range of one data shard from the same range of k other shards.
+func (r *packReader) reconstructPart(ctx context.Context, holders []*pb.Member, shardIndex uint32, offset int, destination []byte, onReceive func()) error {
+	if err := r.client.reconstructionSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer r.client.reconstructionSlots.Release(1)
+	buffers := make([][]byte, len(holders))
+	defer releaseBuffers(buffers)
+	succeeded, err := r.client.runHedged(ctx, hedgedRequest{
+		candidates: holders, requiredCount: r.layout.DataShards,
+		getDelay: func(time.Duration) time.Duration { return r.client.health.getReadHedgeDelay() },
+		attempt: func(ctx context.Context, index int) error {
+			buffers[index] = pool.Get(len(destination))
+			shardID := pack.ShardID{Layout: r.layout.ID, Index: r.shardIndexes[holders[index].GetId()]}
+			return r.client.getShardRange(ctx, holders[index], shardID, offset, buffers[index], onReceive)
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("reconstruct shard %d: %w", shardIndex, err)
+	}
+	ranges := make([][]byte, r.layout.CountShards())
+	for _, index := range succeeded {
+		ranges[r.shardIndexes[holders[index].GetId()]] = buffers[index]
+	}
+	reconstructedBytes.Add(float64(len(destination)))
+	return r.layout.ReconstructRange(ranges, int(shardIndex), destination)
+}
+
+func releaseBuffers(buffers [][]byte) {
+	for _, buffer := range buffers {
+		pool.Put(buffer)
+	}
+}

@@ -1,0 +1,305 @@
+package packclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// MaxResolveCount bounds the hashes of one ResolveChunks request.
+	MaxResolveCount = 8192
+	// maxBatchesPerCall lets one batch resolve while another is read.
+	maxBatchesPerCall = 3
+	// maxSpansPerBatch leaves span slots for other calls.
+	maxSpansPerBatch = 24
+	// maxSpanGap is the most unneeded bytes that a span includes to save a request.
+	maxSpanGap = 16 << 10
+
+	resolveTimeout = 10 * time.Second
+)
+
+// DeliverFunc receives one verified chunk. It is called concurrently, must not keep
+// data, and must not wait for another read of the same Client.
+type DeliverFunc = func(hash chunk.Hash, data []byte) error
+
+// ReadChunks calls deliver once for each distinct chunk of refs. The workspace has those chunks
+// at log index minIndex; 0 asks for a linearizable read. Path order is the fastest order of refs.
+// The error is not_found for a chunk that the workspace does not have, that of deliver, or retryable.
+func (c *Client) ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver DeliverFunc) error {
+	isListed := make(map[chunk.Hash]bool, len(refs))
+	distinct := make([]chunk.Ref, 0, len(refs))
+	for _, ref := range refs {
+		if !isListed[ref.Hash] {
+			isListed[ref.Hash], distinct = true, append(distinct, ref)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxBatchesPerCall)
+	for refs := range slices.Chunk(distinct, MaxResolveCount) {
+		batch := &readBatch{client: c, workspaceID: workspaceID, minIndex: minIndex, deliver: deliver, refs: refs}
+		group.Go(func() error { return batch.readAll(ctx) })
+	}
+	return group.Wait()
+}
+
+// readBatch reads chunks in rounds. Each round resolves what is still missing, so it follows a
+// chunk that compaction or re-encoding has moved.
+type readBatch struct {
+	client      *Client
+	workspaceID id.Workspace
+	minIndex    uint64
+	deliver     DeliverFunc
+	// refs are the chunks that were missing when the round began.
+	refs        []chunk.Ref
+	isDelivered []bool
+	// hasFailed makes later rounds ask a random node, because the preferred one may have an old catalog.
+	hasFailed bool
+}
+
+// locatedChunk is refs[refIndex] of a batch, in the pack at packIndex of a response.
+type locatedChunk struct {
+	pack.Location
+	packIndex, refIndex int
+}
+
+func (l locatedChunk) getFrameEnd() int { return int(l.FrameOffset) + int(l.FrameLength) }
+
+// deliveryError keeps an error of the caller apart from a failed or corrupt read.
+type deliveryError struct{ cause error }
+
+func (e deliveryError) Error() string { return e.cause.Error() }
+
+func (b *readBatch) readAll(ctx context.Context) error {
+	for len(b.refs) > 0 {
+		err := b.client.retryRequests(ctx, func() error {
+			b.isDelivered = make([]bool, len(b.refs))
+			err := b.readRound(ctx)
+			if failure, ok := errors.AsType[deliveryError](err); ok {
+				return backoff.Permanent(failure.cause)
+			}
+			if apierror.HasCode(err, apierror.NotFound) || apierror.HasCode(err, apierror.InvalidArgument) {
+				return backoff.Permanent(err)
+			}
+			b.hasFailed = b.hasFailed || err != nil
+			if b.removeDelivered() {
+				return nil
+			}
+			return cmp.Or[error](err, apierror.New(apierror.Unavailable, "storage resolved none of %d chunks", len(b.refs)))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeDelivered reports whether the round delivered anything.
+func (b *readBatch) removeDelivered() bool {
+	missing := b.refs[:0]
+	for index, ref := range b.refs {
+		if !b.isDelivered[index] {
+			missing = append(missing, ref)
+		}
+	}
+	hasProgressed := len(missing) < len(b.refs)
+	b.refs = missing
+	return hasProgressed
+}
+
+func (b *readBatch) readRound(ctx context.Context) error {
+	response, err := b.resolveChunks(ctx)
+	if err != nil {
+		return err
+	}
+	readers := make([]*packReader, len(response.GetPacks()))
+	for index, record := range response.GetPacks() {
+		if readers[index], err = b.client.newPackReader(record); err != nil {
+			return err
+		}
+	}
+	spans, err := planSpans(response, readers, len(b.refs))
+	if err != nil {
+		return err
+	}
+	// A failed span does not stop the others: the next round repeats only what is missing.
+	var spanErr error
+	var recordOnce sync.Once
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxSpansPerBatch)
+	for _, span := range spans {
+		group.Go(func() error {
+			err := b.readSpan(ctx, readers[span[0].packIndex], span)
+			if _, ok := errors.AsType[deliveryError](err); ok {
+				return err
+			}
+			if err != nil {
+				recordOnce.Do(func() { spanErr = err })
+			}
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), spanErr)
+}
+
+// resolveChunks locates the batch's chunks and delivers the inline ones.
+func (b *readBatch) resolveChunks(ctx context.Context) (*pb.ResolveChunksResponse, error) {
+	if err := b.client.resolveSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer b.client.resolveSlots.Release(1)
+	request := &pb.ResolveChunksRequest{MinIndex: b.minIndex, WorkspaceId: b.workspaceID.Bytes(), Hashes: make([]byte, 0, len(b.refs)*chunk.HashSize)}
+	for index := range b.refs {
+		request.Hashes = append(request.Hashes, b.refs[index].Hash[:]...)
+	}
+	// The executors of a zone ask the same node about a workspace, so one node caches its indexes.
+	candidates := b.client.preferOwnZone(RankMembers(b.client.cluster.GetMembership().GetMembers(), request.WorkspaceId))
+	if b.hasFailed {
+		shuffleMembers(candidates)
+	}
+	responses, refusals := make([]*pb.ResolveChunksResponse, len(candidates)), make([]error, len(candidates))
+	succeeded, err := b.client.runHedged(ctx, hedgedRequest{
+		candidates: candidates, requiredCount: 1,
+		getDelay: func(time.Duration) time.Duration {
+			return b.client.health.getReadHedgeDelay() + time.Duration(len(b.refs))*10*time.Microsecond
+		},
+		attempt: func(ctx context.Context, index int) error {
+			ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+			defer cancel()
+			response, err := b.client.GetService(candidates[index]).ResolveChunks(ctx, request)
+			storageFetchBytes.Add(float64(proto.Size(response)))
+			if responses[index], err = response, ConvertError(candidates[index], err); apierror.HasCode(err, apierror.NotFound) {
+				refusals[index], err = err, nil
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("resolve chunks: %w", err)
+	}
+	if refusal := refusals[succeeded[0]]; refusal != nil {
+		return nil, refusal
+	}
+	response := responses[succeeded[0]]
+	err = b.deliverInline(response.GetInlineChunks())
+	response.InlineChunks = nil
+	return response, err
+}
+
+// deliverInline relies on the response listing inline chunks in the order of the request.
+func (b *readBatch) deliverInline(inlineChunks []*pb.InlineChunk) error {
+	index := 0
+	for _, inline := range inlineChunks {
+		hash, data, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData())
+		if err != nil {
+			return apierror.New(apierror.Unavailable, "read an inline chunk: %w", err)
+		}
+		for index < len(b.refs) && b.refs[index].Hash != hash {
+			index++
+		}
+		if index == len(b.refs) || b.refs[index].Size != len(data) {
+			return apierror.New(apierror.Unavailable, "storage returned the unexpected inline chunk %s of %d bytes", hash, len(data))
+		}
+		if err := b.deliverChunk(index, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *readBatch) deliverChunk(refIndex int, data []byte) error {
+	if b.isDelivered[refIndex] {
+		return nil
+	}
+	if err := b.deliver(b.refs[refIndex].Hash, data); err != nil {
+		return deliveryError{err}
+	}
+	b.isDelivered[refIndex] = true
+	return nil
+}
+
+// planSpans groups the packed chunks of a response into spans: runs of nearby frames of one pack.
+// The spans are in the order of the request.
+func planSpans(response *pb.ResolveChunksResponse, readers []*packReader, refCount int) ([][]locatedChunk, error) {
+	malformedErr := apierror.New(apierror.Unavailable, "storage returned invalid locations for %d chunks", refCount)
+	for _, list := range [][]uint32{response.GetPackNumbers(), response.GetFrameOffsets(), response.GetFrameLengths(), response.GetChunkOffsets()} {
+		if len(list) != refCount {
+			return nil, malformedErr
+		}
+	}
+	chunks := make([]locatedChunk, 0, refCount)
+	for index, packNumber := range response.GetPackNumbers() {
+		if packNumber == 0 {
+			continue
+		}
+		located := locatedChunk{packIndex: int(packNumber) - 1, refIndex: index, Location: pack.Location{
+			FrameOffset: response.FrameOffsets[index], FrameLength: response.FrameLengths[index], ChunkOffset: response.ChunkOffsets[index],
+		}}
+		if located.packIndex >= len(readers) || located.FrameLength > chunk.MaxEncodedSize || located.getFrameEnd() > readers[located.packIndex].layout.FrameBytes {
+			return nil, malformedErr
+		}
+		chunks = append(chunks, located)
+	}
+	slices.SortFunc(chunks, func(a, b locatedChunk) int {
+		return cmp.Or(a.packIndex-b.packIndex, cmp.Compare(a.FrameOffset, b.FrameOffset), cmp.Compare(a.FrameLength, b.FrameLength), cmp.Compare(a.ChunkOffset, b.ChunkOffset))
+	})
+	var spans [][]locatedChunk
+	for len(chunks) > 0 {
+		first, count := chunks[0], 1
+		for ; count < len(chunks); count++ {
+			next, end := chunks[count], chunks[count-1].getFrameEnd()
+			if next.packIndex != first.packIndex || int(next.FrameOffset) > end+maxSpanGap || next.getFrameEnd() > int(first.FrameOffset)+maxSpanSize {
+				break
+			}
+			if next.getFrameEnd() < end {
+				return nil, malformedErr
+			}
+		}
+		spans, chunks = append(spans, chunks[:count]), chunks[count:]
+	}
+	slices.SortFunc(spans, func(a, b []locatedChunk) int { return a[0].refIndex - b[0].refIndex })
+	return spans, nil
+}
+
+func (b *readBatch) readSpan(ctx context.Context, reader *packReader, span []locatedChunk) error {
+	if err := b.client.spanSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer b.client.spanSlots.Release(1)
+	start := int(span[0].FrameOffset)
+	data, frameBuffer := pool.Get(span[len(span)-1].getFrameEnd()-start), pool.Get(2*chunk.MaxSize)
+	defer releaseBuffers([][]byte{data, frameBuffer})
+	return reader.readVerified(ctx, start, data, func() (err error) {
+		var frame []byte
+		for position, located := range span {
+			if position == 0 || located.FrameOffset != span[position-1].FrameOffset {
+				if frame, err = chunk.Decode(frameBuffer, data[int(located.FrameOffset)-start:located.getFrameEnd()-start]); err != nil {
+					return err
+				}
+			}
+			content, err := pack.ExtractChunk(frame, int(located.ChunkOffset), b.refs[located.refIndex])
+			if err == nil {
+				err = b.deliverChunk(located.refIndex, content)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
