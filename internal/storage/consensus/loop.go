@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+)
+
+// runLoop is the only goroutine that uses the core. It never waits for the disk or the network,
+// except to read old entries for a follower that lags. Once shutdown is closed it hands over
+// leadership and returns ErrStopped.
+func (n *Node) runLoop(ctx context.Context, shutdown <-chan struct{}) error {
+	ticker := time.NewTicker(replica.TickInterval) // it drops ticks while the process is paused
+	defer ticker.Stop()
+	var handoverDeadline <-chan time.Time
+	n.core.Tick()
+	for {
+		status := n.dispatchOutput()
+		if handoverDeadline != nil && !status.IsChangingLeader {
+			if !n.core.HandOverLeadership() {
+				return n.finishShutdown(ctx)
+			}
+			status = n.dispatchOutput()
+		}
+		proposals := n.proposals
+		if status.IsChangingLeader && (status.IsLeader || status.LeaderID == 0) {
+			proposals = nil // they wait until they can be appended, or redirected to a known leader
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-shutdown:
+			shutdown, handoverDeadline = nil, time.After(handoverTimeout)
+		case <-handoverDeadline:
+			return n.finishShutdown(ctx)
+		case event := <-n.events:
+			event()
+			n.runQueuedEvents()
+		case p := <-proposals:
+			n.proposeBatch(p)
+		case <-ticker.C:
+			n.runQueuedEvents() // a timeout must not fire ahead of the messages that prevent it
+			n.core.Tick()
+			n.reads = slices.DeleteFunc(n.reads, func(r *read) bool { return r.ctx.Err() != nil })
+		}
+	}
+}
+
+func (n *Node) runQueuedEvents() {
+	for range len(n.events) {
+		(<-n.events)()
+	}
+}
+
+// finishShutdown refuses the queued proposals, and flushes the state so that the next boot has
+// little to apply again.
+func (n *Node) finishShutdown(ctx context.Context) error {
+	n.status.Store(&replica.Status{LeaderID: n.core.Status().LeaderID})
+	for range len(n.proposals) {
+		(<-n.proposals).finish(nil, ErrNotLeader)
+	}
+	if err := n.waitForFlush(ctx); err != nil {
+		return err
+	}
+	return ErrStopped
+}
+
+// dispatchOutput hands the core's work to the other goroutines and publishes its status.
+func (n *Node) dispatchOutput() replica.Status {
+	output, status := n.core.TakeOutput(), n.core.Status()
+	n.writes.push(output.Writes...)
+	n.committed.push(output.Committed...)
+	for _, message := range output.Messages {
+		n.transport.send(message)
+	}
+	if output.DiscardSnapshot {
+		n.downloads.push(nil)
+	}
+	if output.SnapshotSource != nil {
+		n.downloads.push(output.SnapshotSource)
+	}
+	for len(n.reads) > 0 && n.reads[0].sequence <= output.ReadSequence {
+		n.reads[0].index <- output.ReadIndex
+		n.reads = n.reads[1:]
+	}
+	if status != *n.status.Load() {
+		n.status.Store(new(status))
+		recordStatus(status)
+		if !status.IsLeader && !status.IsChangingLeader {
+			n.waiters.failAll()
+		}
+	}
+	return status
+}

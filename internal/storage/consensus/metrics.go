@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+)
+
+var (
+	proposalSeconds = newHistogram("proposal_seconds", "Time from a proposal to its result.")
+	logSyncSeconds  = newHistogram("log_sync_seconds", "Time to write and fsync one batch of the log.")
+	applySeconds    = newHistogram("apply_seconds", "Time to apply one batch of entries.")
+
+	currentTerm  = newGauge("term", "The Raft term. It rises with each election.")
+	appliedIndex = newGauge("applied_index", "The index of the last applied entry.")
+	isLeader     = newGauge("is_leader", "1 on the leader.")
+	hasLeader    = newGauge("has_leader", "1 while this member knows a leader.")
+	isRecovered  = newGauge("is_recovered", "1 once this member has caught up since its boot.")
+
+	overloadedProposals = newCounter("overloaded_proposals_total", "Proposals refused because the queue was full.")
+	installedSnapshots  = newCounter("installed_snapshots_total", "State snapshots installed.")
+	snapshotTables      = newCounter("snapshot_tables_total", "Tables of state snapshots downloaded.")
+)
+
+const metricPrefix = "snapws_consensus_"
+
+func newHistogram(name, help string) prometheus.Histogram {
+	return promauto.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.0001, 2, 17)})
+}
+
+func newGauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+}
+
+func newCounter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+}
+
+func recordStatus(status replica.Status) {
+	currentTerm.Set(float64(status.Term))
+	for gauge, isSet := range map[prometheus.Gauge]bool{isLeader: status.IsLeader, hasLeader: status.LeaderID != 0, isRecovered: status.IsRecovered} {
+		if isSet {
+			gauge.Set(1)
+		} else {
+			gauge.Set(0)
+		}
+	}
+}

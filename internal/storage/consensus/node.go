@@ -1,0 +1,325 @@
+// Package consensus runs one member of the storage cluster's Raft group. It drives the deterministic
+// core in package replica with real time, the databases of package store, and streams to its peers.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/internal/storage/consensus/store"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// MaxCommandBytes is the size limit of a proposal.
+	MaxCommandBytes = 32 << 20
+	// maxProposalCount and maxProposalBytes bound the proposals that are queued or not yet applied.
+	maxProposalCount = 16384
+	maxProposalBytes = 128 << 20
+	// readTimeout is longer than an election, so it ends a ReadIndex only if there is no quorum.
+	readTimeout = 2 * time.Second
+	// handoverTimeout bounds the wait for a new leader at shutdown.
+	handoverTimeout = 2 * time.Second
+)
+
+var (
+	// ErrNotLeader means that a proposal was certainly not appended: this member does not lead.
+	ErrNotLeader = replica.ErrNotLeader
+	// ErrOverloaded means that a proposal was certainly not appended: too many are in progress.
+	ErrOverloaded = replica.ErrOverloaded
+	// ErrTooLarge means that a proposal was certainly not appended: it exceeds MaxCommandBytes.
+	ErrTooLarge = errors.New("the command is too large for the log")
+	// ErrLeadershipLost means that a proposal may or may not take effect.
+	ErrLeadershipLost = errors.New("leadership was lost before the proposal was applied")
+	// ErrRecovering means that this member has not caught up since its boot, and answers nothing.
+	ErrRecovering = errors.New("this storage node is recovering")
+	// ErrNoQuorum means that no leader confirmed a read in time.
+	ErrNoQuorum = errors.New("this storage node cannot reach a majority")
+	// ErrStopped means that Run is ending. A proposal may or may not take effect.
+	ErrStopped = errors.New("this storage node has stopped")
+	// ErrInvalidMembership means that a membership or a change of it is refused as it stands.
+	ErrInvalidMembership = replica.ErrInvalidMembership
+	// ErrNotReady means that a membership change was not made, and can succeed later.
+	ErrNotReady = replica.ErrNotReady
+)
+
+// StateMachine is the replicated state.
+type StateMachine = replica.StateMachine
+
+// Config configures a Node.
+type Config struct {
+	NodeID        uint64
+	DataDirectory string
+	// IdentityDirectory is outside DataDirectory. It holds the initialized marker and the last known membership.
+	IdentityDirectory string
+	// InitialMembership gives a node that joins an existing cluster the cluster's ID and some members
+	// to contact. It is ignored once the node is initialized.
+	InitialMembership *pb.Membership
+	StateMachine      StateMachine
+	// Client reaches peers at "https://" + address over HTTP/1.1. Its Timeout is not used.
+	Client *http.Client
+	// CacheBytes bounds the state's block cache. The default is 384 MiB.
+	CacheBytes int64
+	// CheckpointBytes is the amount of log between flushes of the state. The default is 32 MiB.
+	CheckpointBytes int
+
+	fs         vfs.FS
+	tableBytes int // rows in one table of a snapshot
+}
+
+// Status is a member's current view. Membership is shared and must not be modified.
+type Status struct {
+	LeaderID, Term, AppliedIndex, BootID uint64
+	// IsLeader stays set while a leader runs the election that a rejoining member forced.
+	IsLeader bool
+	// IsRecovered is set once this boot has caught up with the log and its ID is in Membership.
+	IsRecovered bool
+	// IsRemoved is set on a former member, which can be stopped.
+	IsRemoved bool
+	// Membership is the applied one or, while the state is empty, the last known one.
+	Membership *pb.Membership
+}
+
+// Node is one member of the Raft group. Its methods are safe for concurrent use.
+type Node struct {
+	config    Config
+	bootID    uint64
+	store     *store.Store
+	transport *transport
+	sessions  *snapshotSessions
+
+	// lifetime ends when the node stops, with the failure as its cause.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	// users counts the views and handlers that must end before the store closes.
+	users      sync.WaitGroup
+	usersMutex sync.Mutex
+
+	core      *replica.Replica // used only by the loop
+	reads     []*read          // used only by the loop
+	events    chan func()      // run by the loop
+	proposals chan *proposal
+	budget    *semaphore.Weighted // bytes of proposals
+	waiters   waiters
+
+	writes    *queue[*replica.Write]
+	committed *queue[*raftpb.Entry]
+	downloads *queue[*pb.Member] // the source of a snapshot, or nil to discard the last one
+	flushes   *queue[uint64]     // applied indexes to make durable
+
+	stateMutex     sync.Mutex // serializes apply and the installation of a snapshot
+	unflushedBytes int
+	applied        atomic.Pointer[appliedVersion]
+	status         atomic.Pointer[replica.Status]
+	known          atomic.Pointer[pb.KnownConfiguration]
+}
+
+// appliedVersion is the visible state's position. superseded is closed when the state advances.
+type appliedVersion struct {
+	*pb.AppliedState
+	superseded chan struct{}
+}
+
+// Open loads a node's log and state. The caller must then call Run, which closes them.
+func Open(config Config) (_ *Node, err error) {
+	config.CacheBytes = cmp.Or(config.CacheBytes, 384<<20)
+	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, 32<<20)
+	config.tableBytes = cmp.Or(config.tableBytes, 32<<20)
+	config.fs = cmp.Or(config.fs, vfs.Default)
+	known, err := loadKnownConfiguration(config)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config: config, bootID: rand.Uint64() | 1, sessions: &snapshotSessions{byMember: map[uint64]*snapshotSession{}},
+		events: make(chan func(), 256), proposals: make(chan *proposal, maxProposalCount),
+		budget: semaphore.NewWeighted(maxProposalBytes), waiters: waiters{byIndex: map[uint64]*proposal{}},
+		writes: newQueue[*replica.Write](), committed: newQueue[*raftpb.Entry](),
+		downloads: newQueue[*pb.Member](), flushes: newQueue[uint64](),
+	}
+	n.lifetime, n.stop = context.WithCancelCause(context.Background())
+	n.store, err = store.Open(store.Options{FS: config.fs, Directory: config.DataDirectory, CacheBytes: config.CacheBytes, OnFailure: n.stop})
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(fmt.Errorf("load the Raft state in %q: %w", config.DataDirectory, err), n.store.Close())
+		}
+	}()
+	applied, err := store.ReadApplied(n.store.State())
+	if err != nil {
+		return nil, err
+	}
+	clusterID := known.GetConfiguration().GetMembership().GetClusterId()
+	if stored := applied.GetConfiguration().GetMembership(); stored != nil && stored.GetClusterId() != clusterID {
+		return nil, fmt.Errorf("it belongs to cluster %q, not %q", stored.GetClusterId(), clusterID)
+	}
+	logState, err := n.store.ReadLogState()
+	if err != nil {
+		return nil, err
+	}
+	if err := config.StateMachine.Reload(n.store.State()); err != nil {
+		return nil, err
+	}
+	n.core, err = replica.New(replica.Options{
+		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known,
+		Limits: replica.Limits{MessageBytes: 1 << 20, InflightBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20},
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.transport = newTransport(n, clusterID)
+	n.known.Store(known)
+	n.status.Store(&replica.Status{})
+	n.publishApplied(applied)
+	return n, nil
+}
+
+// Run runs the node until ctx ends or its disk fails. It then hands over leadership, if it can, and
+// closes the node. It returns nil if ctx ended it.
+func (n *Node) Run(ctx context.Context) error {
+	group, workerContext := errgroup.WithContext(n.lifetime)
+	group.Go(func() error { return n.runLoop(workerContext, ctx.Done()) })
+	group.Go(func() error { return n.writes.consume(workerContext, n.persistWrites) })
+	group.Go(func() error { return n.committed.consume(workerContext, n.applyCommitted) })
+	group.Go(func() error { return n.flushes.consume(workerContext, n.flushState) })
+	group.Go(func() error { return n.downloads.consume(workerContext, n.runDownloads) })
+	group.Go(func() error { return n.sessions.expireIdle(workerContext) })
+	<-workerContext.Done()
+	n.usersMutex.Lock()
+	n.stop(context.Cause(workerContext))
+	n.usersMutex.Unlock()
+	_ = group.Wait() // its error is the cause of workerContext
+	n.status.Store(&replica.Status{})
+	n.users.Wait()
+	n.sessions.closeAll()
+	if err := context.Cause(n.lifetime); !errors.Is(err, ErrStopped) {
+		_ = n.store.Close() // it repeats the failure
+		return fmt.Errorf("consensus stopped: %w", err)
+	}
+	return n.store.Close()
+}
+
+// addUser reports whether the node is running. If so, it stays open until users.Done is called.
+func (n *Node) addUser() bool {
+	n.usersMutex.Lock()
+	defer n.usersMutex.Unlock()
+	if n.lifetime.Err() != nil {
+		return false
+	}
+	n.users.Add(1)
+	return true
+}
+
+// Handler serves the other members, under "/consensus/". Only storage nodes may reach it.
+func (n *Node) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+streamPath, n.transport.checkPeer(n.transport.serveStream))
+	mux.Handle("POST "+snapshotOpenPath, n.transport.checkPeer(n.serveSnapshotOpen))
+	mux.Handle("POST "+snapshotTablePath, n.transport.checkPeer(n.serveSnapshotTable))
+	return mux
+}
+
+// Status returns the node's current view, without locking.
+func (n *Node) Status() Status {
+	core, applied := n.status.Load(), n.applied.Load()
+	status := Status{
+		LeaderID: core.LeaderID, Term: core.Term, AppliedIndex: applied.GetPosition().GetIndex(), BootID: n.bootID,
+		IsLeader: core.IsLeader, IsRecovered: core.IsRecovered, IsRemoved: core.IsRemoved,
+		Membership: cmp.Or(applied.GetConfiguration(), n.known.Load().GetConfiguration()).GetMembership(),
+	}
+	if core.IsChangingLeader && core.LeaderID == 0 {
+		status.LeaderID, status.IsLeader = n.config.NodeID, true
+	}
+	return status
+}
+
+// View calls read with a consistent snapshot of the applied state. The state may be stale: call
+// ReadIndex or WaitApplied first.
+func (n *Node) View(read func(pebble.Reader) error) error {
+	if !n.addUser() {
+		return ErrStopped
+	}
+	defer n.users.Done()
+	snapshot := n.store.State().NewSnapshot()
+	defer snapshot.Close()
+	return read(snapshot)
+}
+
+// WaitApplied returns once View shows the entry at index. It fails while the node has not recovered.
+func (n *Node) WaitApplied(ctx context.Context, index uint64) error {
+	if !n.status.Load().IsRecovered {
+		return ErrRecovering
+	}
+	for applied := n.applied.Load(); applied.GetPosition().GetIndex() < index; applied = n.applied.Load() {
+		if _, err := receive(ctx, n, applied.superseded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read is a ReadIndex call that waits for the leader's confirmation.
+type read struct {
+	ctx      context.Context
+	sequence uint64
+	index    chan uint64
+}
+
+// ReadIndex is a linearizable barrier, on any member: once it returns, View shows every entry that
+// was committed before the call. It returns an index at least as high as any of them.
+func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
+	if !n.status.Load().IsRecovered {
+		return 0, ErrRecovering
+	}
+	quorumContext, cancel := context.WithTimeoutCause(ctx, readTimeout, ErrNoQuorum)
+	defer cancel()
+	request := &read{ctx: quorumContext, index: make(chan uint64, 1)}
+	n.post(quorumContext, func() {
+		request.sequence = n.core.RequestRead()
+		n.reads = append(n.reads, request)
+	})
+	index, err := receive(quorumContext, n, request.index)
+	if err != nil {
+		return 0, err
+	}
+	return index, n.WaitApplied(ctx, index)
+}
+
+// post runs event on the loop, unless ctx or the node ends first.
+func (n *Node) post(ctx context.Context, event func()) {
+	select {
+	case n.events <- event:
+	case <-ctx.Done():
+	case <-n.lifetime.Done():
+	}
+}
+
+// receive waits for channel, unless ctx or the node ends first.
+func receive[T any](ctx context.Context, n *Node, channel <-chan T) (value T, err error) {
+	select {
+	case value = <-channel:
+		return value, nil
+	case <-ctx.Done():
+		return value, context.Cause(ctx)
+	case <-n.lifetime.Done():
+		return value, ErrStopped
+	}
+}

@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxApplyBatchCount bounds how long the first proposer in a batch waits for the others.
+	maxApplyBatchCount = 128
+	// minEntryBytes is the least that an entry counts towards a checkpoint, which bounds the number
+	// of entries to apply again after a crash.
+	minEntryBytes = 1024
+	// The log is kept for a quarter of the state's size, within these numbers of checkpoint
+	// intervals: the larger the state, the longer an outage for which a snapshot is not worthwhile.
+	minRetainedCheckpoints = 3
+	maxRetainedCheckpoints = 128
+)
+
+// persistWrites makes all queued writes durable, with one fsync unless they install a snapshot.
+func (n *Node) persistWrites(ctx context.Context, writes []*replica.Write) error {
+	start := time.Now()
+	for _, write := range writes {
+		if write.Known != nil {
+			if err := writeIdentity(n.config.IdentityDirectory, identityFileName, n.config.NodeID, write.Known); err != nil {
+				return fmt.Errorf("save the membership: %w", err)
+			}
+			n.known.Store(write.Known)
+		}
+		if write.InstallSnapshot {
+			if err := n.installSnapshot(); err != nil {
+				return fmt.Errorf("install a snapshot: %w", err)
+			}
+		}
+	}
+	if err := n.store.WriteLog(writes); err != nil {
+		return fmt.Errorf("write the Raft log: %w", err)
+	}
+	logSyncSeconds.Observe(time.Since(start).Seconds())
+	n.post(ctx, func() { n.core.MarkSynced(len(writes)) })
+	return nil
+}
+
+func (n *Node) installSnapshot() error {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	applied, err := n.store.InstallDownload()
+	if err != nil {
+		return err
+	}
+	if err := n.config.StateMachine.Reload(n.store.State()); err != nil {
+		return err
+	}
+	n.publishApplied(applied)
+	n.waiters.failAll()
+	installedSnapshots.Inc()
+	return nil
+}
+
+func (n *Node) applyCommitted(ctx context.Context, committed []*raftpb.Entry) error {
+	for entries := range slices.Chunk(committed, maxApplyBatchCount) {
+		applied, err := n.applyBatch(entries)
+		if err != nil {
+			return err
+		}
+		n.post(ctx, func() { n.core.MarkApplied(entries, applied) })
+	}
+	return nil
+}
+
+func (n *Node) applyBatch(entries []*raftpb.Entry) (*pb.AppliedState, error) {
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
+	start := time.Now()
+	batch := n.store.State().NewIndexedBatch()
+	defer batch.Close()
+	applied, results, err := replica.ApplyEntries(n.config.StateMachine, batch, n.applied.Load().AppliedState, entries)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.store.CommitState(batch, applied); err != nil {
+		return nil, fmt.Errorf("write the state: %w", err)
+	}
+	n.publishApplied(applied)
+	n.waiters.resolve(results)
+	applySeconds.Observe(time.Since(start).Seconds())
+	for _, entry := range entries {
+		n.unflushedBytes += max(len(entry.GetData()), minEntryBytes)
+	}
+	if n.unflushedBytes >= n.config.CheckpointBytes {
+		n.unflushedBytes = 0
+		n.flushes.push(applied.GetPosition().GetIndex())
+	}
+	return applied, nil
+}
+
+func (n *Node) publishApplied(applied *pb.AppliedState) {
+	if previous := n.applied.Swap(&appliedVersion{applied, make(chan struct{})}); previous != nil {
+		close(previous.superseded)
+	}
+	appliedIndex.Set(float64(applied.GetPosition().GetIndex()))
+}
+
+// flushState makes the state durable up to the last of indexes, which lets the core truncate the log.
+func (n *Node) flushState(ctx context.Context, indexes []uint64) error {
+	if err := n.waitForFlush(ctx); err != nil {
+		return err
+	}
+	stateBytes := n.store.State().Metrics().DiskSpaceUsage()
+	retainedCount := min(max(int(stateBytes/4)/n.config.CheckpointBytes, minRetainedCheckpoints), maxRetainedCheckpoints)
+	n.post(ctx, func() { n.core.MarkCheckpoint(indexes[len(indexes)-1], retainedCount, n.sessions.getHoldIndex()) })
+	return nil
+}
+
+// waitForFlush can be canceled, since Pebble retries a failing flush forever.
+func (n *Node) waitForFlush(ctx context.Context) error {
+	flushed, err := n.store.State().AsyncFlush()
+	if err == nil {
+		_, err = receive(ctx, n, flushed)
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// TickInterval is the real time that one Tick stands for.
+const TickInterval = 25 * time.Millisecond
+
+// Timeouts, in ticks. See journal/failover.md.
+const (
+	heartbeatTicks = 2
+	// After leaseTicks without a message from the leader, a follower grants pre-votes.
+	leaseTicks = 14
+	// After electionTicks a follower campaigns, and a leader that has not heard a majority resigns.
+	electionTicks = 16
+	// Followers campaign staggerTicks apart, in member order, so that they rarely split the vote.
+	staggerTicks = 2
+	retryTicks   = 8
+	maxBackoff   = 4
+	// A leader change counts as in progress for at most changeTicks.
+	changeTicks = 20
+	// raftElectionTicks drives only the library's own quorum check and its limit on a handover.
+	raftElectionTicks = 20
+)
+
+// election replaces the Raft library's election timer, which draws from a global random source and
+// cannot be shortened when the leader is known to be gone. Only a leader's Raft is ticked.
+type election struct {
+	silentTicks     int // since the last message from a leader, or the last campaign
+	campaignTicks   int
+	leaderlessTerms int
+	leaderSinceTick uint64
+	termStartIndex  uint64 // a leader's first entry
+	changeEndTick   uint64
+	isHandingOver   bool
+}
+
+func (r *Replica) tickElection() {
+	if r.isLeader {
+		r.raft.Tick()
+		r.checkQuorum()
+		return
+	}
+	if r.leaderID == 0 && len(r.log.pending) > 0 {
+		return // a vote may be waiting for a slow disk, and a new campaign would void it
+	}
+	e := &r.election
+	if e.silentTicks++; e.silentTicks >= leaseTicks && r.leaderID != 0 {
+		_ = r.raft.ForgetLeader()
+	}
+	if e.silentTicks >= e.campaignTicks {
+		r.scheduleRetry(retryTicks / 2)
+		if r.canCampaign() {
+			_ = r.raft.Campaign()
+		}
+	}
+}
+
+func (r *Replica) canCampaign() bool {
+	r.drainRaft()
+	return r.isPastFence(r.log.last) && isVoter(findMember(r.applied.GetConfiguration(), r.id)) && !r.isRemoved(r.id)
+}
+
+// scheduleCampaign sets the first campaign for delayTicks from now, plus this member's stagger.
+func (r *Replica) scheduleCampaign(delayTicks int) {
+	for _, member := range r.applied.GetConfiguration().GetMembership().GetMembers() {
+		if member.GetId() < r.id && member.GetId() != r.leaderID && isVoter(member) {
+			delayTicks += staggerTicks
+		}
+	}
+	r.election.silentTicks, r.election.campaignTicks = 0, delayTicks
+}
+
+// scheduleRetry backs off with each term that elects nobody, so that elections finish on slow links.
+func (r *Replica) scheduleRetry(delayTicks int) {
+	r.election.silentTicks = 0
+	r.election.campaignTicks = (delayTicks + r.random.IntN(retryTicks)) << min(max(r.election.leaderlessTerms-1, 0), maxBackoff)
+}
+
+func (r *Replica) observeMessage(message *raftpb.Message) {
+	sender := r.peers[message.GetFrom()]
+	switch kind := message.GetType(); {
+	case message.GetTerm() < r.log.term:
+	case kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat:
+		r.election.leaderlessTerms = 0
+		r.scheduleCampaign(electionTicks)
+	case (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp) && message.GetTerm() == r.log.term:
+		sender.heardTick, sender.isRejoining = r.tick, false
+	}
+}
+
+func (r *Replica) observeNewTerm() {
+	r.election.leaderlessTerms++
+	r.scheduleRetry(retryTicks)
+}
+
+func (r *Replica) observeLeader(leaderID uint64, isLeader bool) {
+	if leaderID != 0 && leaderID != r.leaderID {
+		r.logger.Info("leader elected", "leader_id", leaderID, "term", r.raft.BasicStatus().GetTerm())
+	}
+	e := &r.election
+	if isLeader {
+		e.leaderSinceTick, e.termStartIndex = r.tick, r.log.last.GetIndex()+1
+	} else if r.isLeader {
+		e.changeEndTick = r.tick + changeTicks
+	}
+	r.leaderID, r.isLeader, e.isHandingOver = leaderID, isLeader, false
+	if leaderID != 0 {
+		e.leaderlessTerms = 0
+		r.scheduleCampaign(electionTicks)
+	}
+}
+
+func (r *Replica) isChangingLeader() bool {
+	e := &r.election
+	return r.tick < e.changeEndTick && (e.isHandingOver || !r.isLeader && r.applied.GetPosition().GetTerm() < r.log.term)
+}
+
+// SuspectMember reports a hint that a member has stopped, such as its connection closing. If it is
+// the leader, an election starts without the usual timeout. A wrong hint is harmless: members that
+// still hear the leader refuse the pre-vote.
+func (r *Replica) SuspectMember(id uint64) {
+	if r.drainRaft(); r.raft != nil && id == r.leaderID && !r.isLeader {
+		r.scheduleCampaign(1)
+		_ = r.raft.ForgetLeader()
+	}
+}
+
+// runForcedElection handles the higher term of a rejoining member. The deposed leader is healthy
+// and has the longest log, so it campaigns at once, with no pre-vote.
+func (r *Replica) runForcedElection(response *raftpb.Message) {
+	r.drainRaft()
+	wasLeader := r.isLeader && response.GetTerm() > r.log.term
+	r.submit(response)
+	if wasLeader && r.canCampaign() {
+		r.submit(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum()})
+	}
+}
+
+// isActive reports whether a member has answered this leader within the election timeout.
+func (r *Replica) isActive(id uint64) bool {
+	return id == r.id || r.peers[id] != nil && r.peers[id].heardTick > 0 && r.tick < r.peers[id].heardTick+electionTicks
+}
+
+func (r *Replica) hasActiveMajority(configuration *pb.Configuration) bool {
+	balance := 0
+	for _, member := range configuration.GetMembership().GetMembers() {
+		switch {
+		case !isVoter(member) || r.isLost(member.GetId()):
+		case r.isActive(member.GetId()):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// checkQuorum resigns after electionTicks without a majority. The library's own check samples fixed
+// windows, and so takes up to twice its timeout.
+func (r *Replica) checkQuorum() {
+	if r.tick < r.election.leaderSinceTick+electionTicks || r.hasActiveMajority(r.applied.GetConfiguration()) {
+		return
+	}
+	for range 2 { // the first check clears the library's record of activity
+		r.submit(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalApplyThread)})
+	}
+	r.drainRaft()
+	r.election.changeEndTick = 0
+	r.scheduleRetry(retryTicks)
+	for _, member := range r.applied.GetConfiguration().GetMembership().GetMembers() {
+		if member.GetId() != r.id {
+			r.send(Message{To: member.GetId(), Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_ResignedTerm{ResignedTerm: r.log.term}}})
+		}
+	}
+}
+
+// HandOverLeadership starts a transfer to the best other voter, and reports whether there is one.
+func (r *Replica) HandOverLeadership() bool {
+	if r.drainRaft(); !r.isLeader {
+		return false
+	}
+	var bestID, bestScore uint64
+	r.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
+		if id == r.id || kind == raft.ProgressTypeLearner || !r.isActive(id) {
+			return
+		}
+		// A member that was just stopped still counts as active, so recent silence lowers the score.
+		score := progress.Match
+		if r.tick <= r.peers[id].heardTick+2*heartbeatTicks && progress.State == tracker.StateReplicate {
+			score |= 1 << 63
+		}
+		if findMember(r.applied.GetConfiguration(), id).GetStatus() == pb.MemberStatus_MEMBER_STATUS_VOTER {
+			score |= 1 << 62
+		}
+		if score > bestScore {
+			bestID, bestScore = id, score
+		}
+	})
+	if bestID != 0 {
+		r.raft.TransferLeader(bestID)
+		r.election.isHandingOver, r.election.changeEndTick = true, r.tick+changeTicks
+	}
+	return bestID != 0
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	pollTicks    = 2
+	waitLogTicks = 200
+)
+
+// recovery implements I8. A member cannot tell an intact disk from an old copy, so after every boot
+// its Raft stays stopped until it learns a term T and a position P that cover whatever an earlier
+// boot promised, in one of two ways:
+//
+//   - (a) the other members commit its boot ID, and the leader reports its term and applied position;
+//   - (b) every other voter answers a poll, and T and P are the highest of the answers.
+//
+// It then starts in a term above T, so it never votes twice in a term, never follows a deposed
+// leader, and forces an election that resets the leader's record of its log. Until it applies an
+// entry of a term above T, neither it nor any candidate that it votes for may be behind P.
+type recovery struct {
+	term       uint64          // T
+	fence      *pb.LogPosition // P
+	isCaughtUp bool
+
+	nonce   uint64
+	reports map[uint64]*pb.RecoveryReport // answers to nonce, by member
+	// promoted holds members that may be voters although the known configuration does not say so.
+	promoted []*pb.PendingPromotion
+}
+
+func (r *Replica) isPastFence(position *pb.LogPosition) bool {
+	return r.recovery.isCaughtUp || ComparePositions(position, r.recovery.fence) >= 0
+}
+
+func (r *Replica) isBootRecorded() bool {
+	return findMember(r.applied.GetConfiguration(), r.id).GetBootId() == r.bootID
+}
+
+// checkRecovered ends the fence. The entry must also be durable, since apply does not wait for fsync.
+func (r *Replica) checkRecovered() {
+	term := min(r.applied.GetPosition().GetTerm(), r.log.durable.GetTerm())
+	if r.raft != nil && !r.recovery.isCaughtUp && term > r.recovery.term {
+		r.recovery.isCaughtUp = true
+		r.logger.Info("caught up with the log", "term", r.log.term, "index", r.applied.GetPosition().GetIndex())
+	}
+}
+
+func (r *Replica) startPoll() {
+	r.recovery.nonce = r.random.Uint64() | 1
+	r.recovery.reports = map[uint64]*pb.RecoveryReport{}
+	r.recovery.promoted = slices.Clone(r.promotions)
+}
+
+// needsPoll reports whether rule (b) is in progress. It is repeated while there is no leader,
+// because P may be an uncommitted position whose only holder has since lost it.
+func (r *Replica) needsPoll() bool {
+	return !r.recovery.isCaughtUp && r.leaderID == 0 && !r.isLost(r.id)
+}
+
+// listPolledMembers returns the other members that are, or may already be, voters.
+func (r *Replica) listPolledMembers() []uint64 {
+	configuration := r.known.GetConfiguration()
+	var ids []uint64
+	for _, member := range configuration.GetMembership().GetMembers() {
+		if isVoter(member) {
+			ids = append(ids, member.GetId())
+		}
+	}
+	for _, promotion := range r.recovery.promoted {
+		if member := promotion.GetMember(); promotion.GetIndex() > configuration.GetPosition().GetIndex() {
+			ids = append(ids, member.GetId())
+			r.getPeer(member.GetId()).address = member.GetAddress()
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == r.id || r.isRemoved(id) })
+}
+
+func (r *Replica) tickRecovery() {
+	if r.tick%pollTicks != 1 {
+		return
+	}
+	if r.raft != nil && !r.isBootRecorded() {
+		if r.isLeader {
+			r.proposeRejoin(r.id, r.bootID, findMember(r.applied.GetConfiguration(), r.id).GetBootId())
+		} else if r.leaderID != 0 {
+			r.sendPoll(r.leaderID)
+		}
+	}
+	if !r.needsPoll() {
+		return
+	}
+	r.finishPoll()
+	var silentIDs []uint64
+	for _, id := range r.listPolledMembers() {
+		r.sendPoll(id) // also to those that answered: one of them may have become the leader
+		if r.recovery.reports[id] == nil {
+			silentIDs = append(silentIDs, id)
+		}
+	}
+	if r.raft == nil && r.tick%waitLogTicks == waitLogTicks-1 {
+		r.logger.Warn("recovery needs a running majority or an answer from every voter", "silent_member_ids", silentIDs)
+	}
+}
+
+func (r *Replica) sendPoll(to uint64) {
+	if !r.recovery.isCaughtUp || !r.isBootRecorded() {
+		poll := &pb.RecoveryPoll{Nonce: r.recovery.nonce, Known: r.known}
+		r.send(Message{To: to, Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_Poll{Poll: poll}}})
+	}
+}
+
+// sendReport includes a term and entries that are not durable yet, since others may have seen them.
+func (r *Replica) sendReport(to, nonce uint64) {
+	r.drainRaft()
+	r.send(Message{To: to, Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_Report{Report: &pb.RecoveryReport{
+		Nonce: nonce, Term: r.log.term, Last: r.log.last, Applied: r.applied.GetPosition(), Known: r.known,
+		Promotions: slices.Clone(r.promotions), IsLeader: r.isLeader,
+		RecordedBootId: findMember(r.applied.GetConfiguration(), to).GetBootId(),
+	}}}})
+}
+
+func (r *Replica) handleReport(from uint64, report *pb.RecoveryReport) {
+	r.mergeKnown(report.GetKnown())
+	if r.isLost(r.id) || r.isLost(from) {
+		return
+	}
+	if report.GetIsLeader() && report.GetRecordedBootId() != r.bootID {
+		request := &pb.ConsensusControl_RejoinPreviousBootId{RejoinPreviousBootId: report.GetRecordedBootId()}
+		r.send(Message{To: from, Control: &pb.ConsensusControl{Kind: request}})
+	} else if report.GetIsLeader() && r.raft == nil {
+		r.setFence(report.GetTerm(), report.GetApplied(), true) // rule (a)
+		return
+	}
+	if report.GetNonce() == r.recovery.nonce && r.needsPoll() {
+		r.recovery.reports[from] = report
+		for _, promotion := range report.GetPromotions() {
+			if !slices.ContainsFunc(r.recovery.promoted, func(other *pb.PendingPromotion) bool {
+				return other.GetIndex() == promotion.GetIndex() && other.GetMember().GetId() == promotion.GetMember().GetId()
+			}) {
+				r.recovery.promoted = append(r.recovery.promoted, promotion)
+			}
+		}
+		r.finishPoll()
+	}
+}
+
+// finishPoll applies rule (b) if every polled member has answered.
+func (r *Replica) finishPoll() {
+	if r.known.GetConfiguration().GetPosition().GetIndex() == 0 {
+		return // the configured membership is only a list of addresses to ask
+	}
+	var term uint64
+	var position *pb.LogPosition
+	hasLeader := false
+	for _, id := range r.listPolledMembers() {
+		report := r.recovery.reports[id]
+		if report == nil {
+			return
+		}
+		term, hasLeader = max(term, report.GetTerm()), hasLeader || report.GetIsLeader()
+		if ComparePositions(report.GetLast(), position) > 0 {
+			position = report.GetLast()
+		}
+	}
+	r.setFence(term, position, hasLeader)
+}
+
+// setFence sets P, and starts Raft in a term above T if it is stopped.
+func (r *Replica) setFence(term uint64, position *pb.LogPosition, hasLeader bool) {
+	r.recovery.fence = position
+	r.startPoll()
+	if r.raft != nil {
+		return
+	}
+	r.recovery.term = max(term, r.log.term, r.known.GetConfiguration().GetPosition().GetTerm())
+	r.startRaft(r.recovery.term + 1)
+	r.logger.Info("starting Raft", "term", r.log.term, "fence_term", position.GetTerm(), "fence_index", position.GetIndex(),
+		"last_term", r.log.last.GetTerm(), "last_index", r.log.last.GetIndex())
+	if hasLeader {
+		r.scheduleCampaign(electionTicks)
+	} else {
+		r.scheduleCampaign(1)
+	}
+}
+
+// proposeRejoin records a member's boot ID. The member saw previousBootID recorded during its own
+// boot, so the condition keeps a delayed request from replacing the ID of a later boot.
+func (r *Replica) proposeRejoin(id, bootID, previousBootID uint64) {
+	if member := findMember(r.applied.GetConfiguration(), id); member != nil && member.GetBootId() == previousBootID {
+		change := &pb.MembershipChange{
+			Kind:   pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REJOIN,
+			Member: &pb.Member{Id: id, BootId: bootID}, PreviousBootId: previousBootID,
+		}
+		if entry, err := newChangeEntry(change); err == nil {
+			_, _ = r.Propose([]*raftpb.Entry{entry}) // the member repeats its request
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// logStateKey holds the log's bounds. Entries beyond them are leftovers and are never read.
+var logStateKey = []byte("h")
+
+func encodeEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
+
+// ReadLogState returns the State of the last durable write.
+func (s *Store) ReadLogState() (*pb.LogState, error) {
+	state := &pb.LogState{}
+	return state, readRecord(s.log, logStateKey, state)
+}
+
+// ReadEntries implements replica.EntryReader.
+func (s *Store) ReadEntries(low, high, maxBytes uint64) (entries []*raftpb.Entry, err error) {
+	iterator, err := s.log.NewIter(&pebble.IterOptions{LowerBound: encodeEntryKey(low), UpperBound: encodeEntryKey(high)})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var byteCount uint64
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		if byteCount += uint64(len(iterator.Value())); len(entries) > 0 && byteCount > maxBytes {
+			break
+		}
+		entry := &raftpb.Entry{}
+		if err := proto.Unmarshal(iterator.Value(), entry); err != nil {
+			return nil, fmt.Errorf("decode log entry %d: %w", low+uint64(len(entries)), err)
+		}
+		if entry.GetIndex() != low+uint64(len(entries)) {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("log entry %d is missing", low)
+	}
+	return entries, nil
+}
+
+// WriteLog makes the entries and the state of writes durable, atomically and with one fsync. After
+// an error the log's content is unknown, and the node must stop.
+func (s *Store) WriteLog(writes []*replica.Write) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	batch := s.log.NewBatch()
+	defer batch.Close()
+	for _, write := range writes {
+		for _, entry := range write.Entries {
+			key := encodeEntryKey(entry.GetIndex())
+			operation := batch.SetDeferred(len(key), proto.Size(entry))
+			copy(operation.Key, key)
+			if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(operation.Value[:0], entry); err != nil {
+				return err
+			}
+			if err := operation.Finish(); err != nil {
+				return err
+			}
+		}
+	}
+	state := writes[len(writes)-1].State
+	if index := state.GetCompacted().GetIndex(); index > s.deletedIndex {
+		if err := batch.DeleteRange(encodeEntryKey(s.deletedIndex), encodeEntryKey(index+1), nil); err != nil {
+			return err
+		}
+		s.deletedIndex = index
+	}
+	if err := writeRecord(batch, logStateKey, state); err != nil {
+		return err
+	}
+	// Unlike Commit, this pair of calls returns a failed fsync as an error.
+	if err := s.log.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
+		return err
+	}
+	return batch.SyncWait()
+}

@@ -1,0 +1,186 @@
+// Package store keeps a member's Raft log and replicated state in two Pebble databases.
+//
+// The log has a write-ahead log and is synced once per batch. The state has none: it becomes durable
+// when Pebble flushes it, and after a crash the entries since then are applied again. So a command's
+// bytes are fsynced once, and a stall of the state's compactions never delays an acknowledgement.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	databasesName  = "raft"
+	quarantineName = "raft.corrupt"
+	// corruptionMarkerName is created among the databases when a read finds corruption.
+	corruptionMarkerName = "CORRUPT"
+)
+
+// The state database holds the applied record, then the state machine's keys, which start with 's'.
+var (
+	appliedKey  = []byte("r")
+	stateEndKey = []byte("t")
+)
+
+// Options configures a Store.
+type Options struct {
+	FS         vfs.FS
+	Directory  string
+	CacheBytes int64 // the state's block cache, which is allocated as it fills
+	// OnFailure receives errors of background work, such as a full disk. The node must then stop.
+	OnFailure func(error)
+}
+
+// Store is safe for concurrent use by one writer of the log, one of the state, and any readers.
+type Store struct {
+	fs           vfs.FS
+	directory    string
+	log, state   *pebble.DB
+	stateOptions *pebble.Options
+	deletedIndex uint64 // entries up to it were deleted by this process
+}
+
+// Open opens or creates the databases. If they are corrupt it moves them aside and starts empty,
+// which the recovery rule makes safe.
+func Open(options Options) (*Store, error) {
+	fs := options.FS
+	s := &Store{fs: fs, directory: fs.PathJoin(options.Directory, databasesName)}
+	err := pebble.ErrCorruption
+	if _, statErr := fs.Stat(fs.PathJoin(s.directory, corruptionMarkerName)); statErr != nil {
+		err = s.openDatabases(options)
+	}
+	if pebble.IsCorruptionError(err) {
+		quarantine := fs.PathJoin(options.Directory, quarantineName)
+		slog.Error("the Raft databases are corrupt; moving them aside to recover from the other members", "directory", quarantine, "error", err)
+		if err = errors.Join(fs.RemoveAll(quarantine), fs.Rename(s.directory, quarantine)); err == nil {
+			err = s.openDatabases(options)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the Raft databases in %q: %w", s.directory, err)
+	}
+	return s, nil
+}
+
+func (s *Store) openDatabases(options Options) (err error) {
+	logOptions := s.newPebbleOptions(options)
+	logOptions.MemTableSize = 32 << 20
+	logOptions.CacheSize = 8 << 20
+	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if s.log, err = pebble.Open(s.fs.PathJoin(s.directory, "log"), logOptions); err != nil {
+		return err
+	}
+	s.stateOptions = s.newPebbleOptions(options)
+	s.stateOptions.DisableWAL = true
+	s.stateOptions.MemTableSize = 64 << 20
+	s.stateOptions.CacheSize = options.CacheBytes
+	s.stateOptions.LBaseMaxBytes = 256 << 20
+	s.stateOptions.L0CompactionThreshold = 2
+	s.stateOptions.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+	s.stateOptions.Experimental.DisableIngestAsFlushable = func() bool { return true } // it relies on a write-ahead log
+	s.stateOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	for level := range s.stateOptions.Levels {
+		s.stateOptions.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		s.stateOptions.Levels[level].BlockSize = 8 << 10
+		s.stateOptions.Levels[level].IndexBlockSize = 64 << 10
+	}
+	s.stateOptions.EnsureDefaults()
+	if s.state, err = pebble.Open(s.fs.PathJoin(s.directory, "state"), s.stateOptions); err != nil {
+		return errors.Join(err, s.log.Close())
+	}
+	return nil
+}
+
+func (s *Store) newPebbleOptions(options Options) *pebble.Options {
+	pebbleOptions := &pebble.Options{
+		FS: s.fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
+		MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100, MaxOpenFiles: 4096,
+		EventListener: &pebble.EventListener{
+			BackgroundError: options.OnFailure,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				marker, err := s.fs.Create(s.fs.PathJoin(s.directory, corruptionMarkerName), vfs.WriteCategoryUnspecified)
+				if err == nil {
+					err = marker.Close()
+				}
+				options.OnFailure(errors.Join(fmt.Errorf("%q is corrupt; restart the node to recover from the other members: %w", info.Path, info.Details), err))
+			},
+		},
+	}
+	pebbleOptions.TargetFileSizes[0] = 8 << 20
+	return pebbleOptions
+}
+
+// Close closes both databases. State since the last flush is lost, as in a crash.
+func (s *Store) Close() error { return errors.Join(s.state.Close(), s.log.Close()) }
+
+// State returns the state database. Write to it only through CommitState.
+func (s *Store) State() *pebble.DB { return s.state }
+
+// CommitState commits batch and the position that it reaches, without waiting for the disk.
+func (s *Store) CommitState(batch *pebble.Batch, applied *pb.AppliedState) error {
+	if err := writeRecord(batch, appliedKey, applied); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// ReadApplied returns the position and configuration of a view of the state database.
+func ReadApplied(reader pebble.Reader) (*pb.AppliedState, error) {
+	applied := &pb.AppliedState{}
+	return applied, readRecord(reader, appliedKey, applied)
+}
+
+// Record is a stored message that carries its format version.
+type Record interface {
+	proto.Message
+	GetVersion() uint32
+}
+
+// DecodeRecord decodes data and refuses a newer format.
+func DecodeRecord(data []byte, record Record) error {
+	name := record.ProtoReflect().Descriptor().Name()
+	if err := proto.Unmarshal(data, record); err != nil {
+		return fmt.Errorf("decode %s: %w", name, err)
+	}
+	if version := record.GetVersion(); version == 0 || version > replica.FormatVersion {
+		return fmt.Errorf("%s has format version %d, but this build of snapws reads versions 1 to %d", name, version, replica.FormatVersion)
+	}
+	return nil
+}
+
+// readRecord leaves record empty if key is absent.
+func readRecord(reader pebble.Reader, key []byte, record Record) error {
+	data, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return DecodeRecord(data, record)
+}
+
+func writeRecord(batch *pebble.Batch, key []byte, message proto.Message) error {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return batch.Set(key, data, nil)
+}
+
+// pebbleLogger turns Pebble's unrecoverable errors, such as a failed fsync, into a panic.
+type pebbleLogger struct{}
+
+func (pebbleLogger) Infof(string, ...any)           {}
+func (pebbleLogger) Errorf(format string, v ...any) { slog.Error(fmt.Sprintf(format, v...)) }
+func (pebbleLogger) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
