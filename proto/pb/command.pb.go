@@ -57,6 +57,10 @@ type Command struct {
 	//	*Command_SetRules
 	//	*Command_Tick
 	//	*Command_UpdatePack
+	//	*Command_ExpireGenerations
+	//	*Command_PruneRecords
+	//	*Command_CompactWorkspace
+	//	*Command_FinishCollection
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -267,6 +271,42 @@ func (x *Command) GetUpdatePack() *UpdatePack {
 	return nil
 }
 
+func (x *Command) GetExpireGenerations() *ExpireGenerations {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ExpireGenerations); ok {
+			return x.ExpireGenerations
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPruneRecords() *PruneRecords {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PruneRecords); ok {
+			return x.PruneRecords
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCompactWorkspace() *CompactWorkspace {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CompactWorkspace); ok {
+			return x.CompactWorkspace
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishCollection() *FinishCollection {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishCollection); ok {
+			return x.FinishCollection
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -328,6 +368,22 @@ type Command_UpdatePack struct {
 	UpdatePack *UpdatePack `protobuf:"bytes,101,opt,name=update_pack,json=updatePack,proto3,oneof"`
 }
 
+type Command_ExpireGenerations struct {
+	ExpireGenerations *ExpireGenerations `protobuf:"bytes,102,opt,name=expire_generations,json=expireGenerations,proto3,oneof"`
+}
+
+type Command_PruneRecords struct {
+	PruneRecords *PruneRecords `protobuf:"bytes,103,opt,name=prune_records,json=pruneRecords,proto3,oneof"`
+}
+
+type Command_CompactWorkspace struct {
+	CompactWorkspace *CompactWorkspace `protobuf:"bytes,104,opt,name=compact_workspace,json=compactWorkspace,proto3,oneof"`
+}
+
+type Command_FinishCollection struct {
+	FinishCollection *FinishCollection `protobuf:"bytes,105,opt,name=finish_collection,json=finishCollection,proto3,oneof"`
+}
+
 func (*Command_OpenMount) isCommand_Operation() {}
 
 func (*Command_CloseMounts) isCommand_Operation() {}
@@ -356,6 +412,14 @@ func (*Command_Tick) isCommand_Operation() {}
 
 func (*Command_UpdatePack) isCommand_Operation() {}
 
+func (*Command_ExpireGenerations) isCommand_Operation() {}
+
+func (*Command_PruneRecords) isCommand_Operation() {}
+
+func (*Command_CompactWorkspace) isCommand_Operation() {}
+
+func (*Command_FinishCollection) isCommand_Operation() {}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index and clock of the entry that returned this result.
@@ -370,7 +434,7 @@ type Result struct {
 	InProgress bool `protobuf:"varint,6,opt,name=in_progress,json=inProgress,proto3" json:"in_progress,omitempty"`
 	// An earlier request with the same request_key produced this result, and this command was not applied.
 	Replayed bool `protobuf:"varint,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
-	// RenewSession: the listed mounts that no longer pin anything.
+	// RenewSession: the listed IDs that are neither an open mount nor an open stage at this index.
 	ExpiredMountIds [][]byte `protobuf:"bytes,8,rep,name=expired_mount_ids,json=expiredMountIds,proto3" json:"expired_mount_ids,omitempty"`
 	LeaseTtlNs      int64    `protobuf:"varint,9,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -470,7 +534,7 @@ func (x *Result) GetLeaseTtlNs() int64 {
 	return 0
 }
 
-// Reads a generation and pins it. Idempotent by mount_id.
+// Reads a generation and pins it. Idempotent by mount_id. Apply ignores request_key.
 type OpenMount struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	MountId   []byte                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -1547,11 +1611,14 @@ func (x *SetRules) GetRules() *PathRules {
 }
 
 // The leader proposes a Tick periodically. It carries the leader's settings, so that apply
-// is deterministic, and does a bounded amount of expiry and pruning.
+// is deterministic, and does a bounded amount of expiry and pruning. Its result is in_progress
+// while more is due.
 type Tick struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RetentionNs   int64                  `protobuf:"varint,1,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
-	LeaseTtlNs    int64                  `protobuf:"varint,2,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RetentionNs int64                  `protobuf:"varint,1,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	LeaseTtlNs  int64                  `protobuf:"varint,2,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
+	// Ignore the two settings.
+	KeepSettings  bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1600,8 +1667,15 @@ func (x *Tick) GetLeaseTtlNs() int64 {
 	return 0
 }
 
+func (x *Tick) GetKeepSettings() bool {
+	if x != nil {
+		return x.KeepSettings
+	}
+	return false
+}
+
 // Replaces a pack's layout or shard list, if its record is still at pack.version.
-// Shards that the record already has need no fresh receipt.
+// Shards that the record already has need no fresh receipt. Another version is refused with conflict.
 type UpdatePack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pack          *Pack                  `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
@@ -1646,11 +1720,302 @@ func (x *UpdatePack) GetPack() *Pack {
 	return nil
 }
 
+// Removes those of the generations that are still neither a root nor within the retention.
+type ExpireGenerations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId   []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generations   []uint64               `protobuf:"varint,2,rep,packed,name=generations,proto3" json:"generations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireGenerations) Reset() {
+	*x = ExpireGenerations{}
+	mi := &file_command_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireGenerations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireGenerations) ProtoMessage() {}
+
+func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireGenerations.ProtoReflect.Descriptor instead.
+func (*ExpireGenerations) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExpireGenerations) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ExpireGenerations) GetGenerations() []uint64 {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+// Removes records that no retained generation needs. That property is stable, so the command is idempotent.
+type PruneRecords struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Each is a table byte and the part of a key after the workspace ID.
+	Keys [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// No generation below this one is retained.
+	OldestGeneration uint64 `protobuf:"varint,3,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *PruneRecords) Reset() {
+	*x = PruneRecords{}
+	mi := &file_command_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneRecords) ProtoMessage() {}
+
+func (x *PruneRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneRecords.ProtoReflect.Descriptor instead.
+func (*PruneRecords) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PruneRecords) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *PruneRecords) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *PruneRecords) GetOldestGeneration() uint64 {
+	if x != nil {
+		return x.OldestGeneration
+	}
+	return 0
+}
+
+// Replaces packs and inline chunks by new packs, if the workspace is still at compaction_epoch.
+type CompactWorkspace struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId     []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	CompactionEpoch uint64                 `protobuf:"varint,2,opt,name=compaction_epoch,json=compactionEpoch,proto3" json:"compaction_epoch,omitempty"`
+	// Packs and inline chunks that were written at or after this log index stay.
+	SweepIndex          uint64   `protobuf:"varint,3,opt,name=sweep_index,json=sweepIndex,proto3" json:"sweep_index,omitempty"`
+	AddedPacks          []*Pack  `protobuf:"bytes,4,rep,name=added_packs,json=addedPacks,proto3" json:"added_packs,omitempty"`
+	RemovedPackIds      [][]byte `protobuf:"bytes,5,rep,name=removed_pack_ids,json=removedPackIds,proto3" json:"removed_pack_ids,omitempty"`
+	RemovedInlineHashes [][]byte `protobuf:"bytes,6,rep,name=removed_inline_hashes,json=removedInlineHashes,proto3" json:"removed_inline_hashes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *CompactWorkspace) Reset() {
+	*x = CompactWorkspace{}
+	mi := &file_command_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactWorkspace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactWorkspace) ProtoMessage() {}
+
+func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactWorkspace.ProtoReflect.Descriptor instead.
+func (*CompactWorkspace) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CompactWorkspace) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CompactWorkspace) GetCompactionEpoch() uint64 {
+	if x != nil {
+		return x.CompactionEpoch
+	}
+	return 0
+}
+
+func (x *CompactWorkspace) GetSweepIndex() uint64 {
+	if x != nil {
+		return x.SweepIndex
+	}
+	return 0
+}
+
+func (x *CompactWorkspace) GetAddedPacks() []*Pack {
+	if x != nil {
+		return x.AddedPacks
+	}
+	return nil
+}
+
+func (x *CompactWorkspace) GetRemovedPackIds() [][]byte {
+	if x != nil {
+		return x.RemovedPackIds
+	}
+	return nil
+}
+
+func (x *CompactWorkspace) GetRemovedInlineHashes() [][]byte {
+	if x != nil {
+		return x.RemovedInlineHashes
+	}
+	return nil
+}
+
+// Moves a workspace to its next position in the collection queue.
+type FinishCollection struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// The state that the pass read.
+	SnapshotIndex uint64          `protobuf:"varint,2,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
+	SnapshotClock int64           `protobuf:"varint,3,opt,name=snapshot_clock,json=snapshotClock,proto3" json:"snapshot_clock,omitempty"`
+	PaidDebt      *CompactionDebt `protobuf:"bytes,4,opt,name=paid_debt,json=paidDebt,proto3" json:"paid_debt,omitempty"`
+	// The pass also expired, marked and pruned.
+	IsFull bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// When the oldest generation that only the retention keeps was superseded.
+	GarbageClock  *int64 `protobuf:"varint,6,opt,name=garbage_clock,json=garbageClock,proto3,oneof" json:"garbage_clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishCollection) Reset() {
+	*x = FinishCollection{}
+	mi := &file_command_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishCollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishCollection) ProtoMessage() {}
+
+func (x *FinishCollection) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishCollection.ProtoReflect.Descriptor instead.
+func (*FinishCollection) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FinishCollection) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *FinishCollection) GetSnapshotIndex() uint64 {
+	if x != nil {
+		return x.SnapshotIndex
+	}
+	return 0
+}
+
+func (x *FinishCollection) GetSnapshotClock() int64 {
+	if x != nil {
+		return x.SnapshotClock
+	}
+	return 0
+}
+
+func (x *FinishCollection) GetPaidDebt() *CompactionDebt {
+	if x != nil {
+		return x.PaidDebt
+	}
+	return nil
+}
+
+func (x *FinishCollection) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
+}
+
+func (x *FinishCollection) GetGarbageClock() int64 {
+	if x != nil && x.GarbageClock != nil {
+		return *x.GarbageClock
+	}
+	return 0
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\"\x90\b\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xb7\n" +
+	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
@@ -1680,7 +2045,11 @@ const file_command_proto_rawDesc = "" +
 	"\tset_rules\x18\x15 \x01(\v2\x13.snapws.v1.SetRulesH\x00R\bsetRules\x12%\n" +
 	"\x04tick\x18d \x01(\v2\x0f.snapws.v1.TickH\x00R\x04tick\x128\n" +
 	"\vupdate_pack\x18e \x01(\v2\x15.snapws.v1.UpdatePackH\x00R\n" +
-	"updatePackB\v\n" +
+	"updatePack\x12M\n" +
+	"\x12expire_generations\x18f \x01(\v2\x1c.snapws.v1.ExpireGenerationsH\x00R\x11expireGenerations\x12>\n" +
+	"\rprune_records\x18g \x01(\v2\x17.snapws.v1.PruneRecordsH\x00R\fpruneRecords\x12J\n" +
+	"\x11compact_workspace\x18h \x01(\v2\x1b.snapws.v1.CompactWorkspaceH\x00R\x10compactWorkspace\x12J\n" +
+	"\x11finish_collection\x18i \x01(\v2\x1b.snapws.v1.FinishCollectionH\x00R\x10finishCollectionB\v\n" +
 	"\toperation\"\xda\x02\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
@@ -1782,14 +2151,39 @@ const file_command_proto_rawDesc = "" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"T\n" +
 	"\bSetRules\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12*\n" +
-	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"K\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"p\n" +
 	"\x04Tick\x12!\n" +
 	"\fretention_ns\x18\x01 \x01(\x03R\vretentionNs\x12 \n" +
 	"\flease_ttl_ns\x18\x02 \x01(\x03R\n" +
-	"leaseTtlNs\"1\n" +
+	"leaseTtlNs\x12#\n" +
+	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\"1\n" +
 	"\n" +
 	"UpdatePack\x12#\n" +
-	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04packB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\"X\n" +
+	"\x11ExpireGenerations\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12 \n" +
+	"\vgenerations\x18\x02 \x03(\x04R\vgenerations\"r\n" +
+	"\fPruneRecords\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12+\n" +
+	"\x11oldest_generation\x18\x03 \x01(\x04R\x10oldestGeneration\"\x91\x02\n" +
+	"\x10CompactWorkspace\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12)\n" +
+	"\x10compaction_epoch\x18\x02 \x01(\x04R\x0fcompactionEpoch\x12\x1f\n" +
+	"\vsweep_index\x18\x03 \x01(\x04R\n" +
+	"sweepIndex\x120\n" +
+	"\vadded_packs\x18\x04 \x03(\v2\x0f.snapws.v1.PackR\n" +
+	"addedPacks\x12(\n" +
+	"\x10removed_pack_ids\x18\x05 \x03(\fR\x0eremovedPackIds\x122\n" +
+	"\x15removed_inline_hashes\x18\x06 \x03(\fR\x13removedInlineHashes\"\x90\x02\n" +
+	"\x10FinishCollection\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12%\n" +
+	"\x0esnapshot_index\x18\x02 \x01(\x04R\rsnapshotIndex\x12%\n" +
+	"\x0esnapshot_clock\x18\x03 \x01(\x03R\rsnapshotClock\x126\n" +
+	"\tpaid_debt\x18\x04 \x01(\v2\x19.snapws.v1.CompactionDebtR\bpaidDebt\x12\x17\n" +
+	"\ais_full\x18\x05 \x01(\bR\x06isFull\x12(\n" +
+	"\rgarbage_clock\x18\x06 \x01(\x03H\x00R\fgarbageClock\x88\x01\x01B\x10\n" +
+	"\x0e_garbage_clockB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -1803,7 +2197,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),           // 0: snapws.v1.Command
 	(*Result)(nil),            // 1: snapws.v1.Result
@@ -1826,14 +2220,19 @@ var file_command_proto_goTypes = []any{
 	(*SetRules)(nil),          // 18: snapws.v1.SetRules
 	(*Tick)(nil),              // 19: snapws.v1.Tick
 	(*UpdatePack)(nil),        // 20: snapws.v1.UpdatePack
-	nil,                       // 21: snapws.v1.OpenMount.LabelsEntry
-	(*Error)(nil),             // 22: snapws.v1.Error
-	(*WorkspaceInfo)(nil),     // 23: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),    // 24: snapws.v1.GenerationInfo
-	(*Entry)(nil),             // 25: snapws.v1.Entry
-	(*InlineChunk)(nil),       // 26: snapws.v1.InlineChunk
-	(*Pack)(nil),              // 27: snapws.v1.Pack
-	(*PathRules)(nil),         // 28: snapws.v1.PathRules
+	(*ExpireGenerations)(nil), // 21: snapws.v1.ExpireGenerations
+	(*PruneRecords)(nil),      // 22: snapws.v1.PruneRecords
+	(*CompactWorkspace)(nil),  // 23: snapws.v1.CompactWorkspace
+	(*FinishCollection)(nil),  // 24: snapws.v1.FinishCollection
+	nil,                       // 25: snapws.v1.OpenMount.LabelsEntry
+	(*Error)(nil),             // 26: snapws.v1.Error
+	(*WorkspaceInfo)(nil),     // 27: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),    // 28: snapws.v1.GenerationInfo
+	(*Entry)(nil),             // 29: snapws.v1.Entry
+	(*InlineChunk)(nil),       // 30: snapws.v1.InlineChunk
+	(*Pack)(nil),              // 31: snapws.v1.Pack
+	(*PathRules)(nil),         // 32: snapws.v1.PathRules
+	(*CompactionDebt)(nil),    // 33: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
 	2,  // 0: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
@@ -1850,28 +2249,34 @@ var file_command_proto_depIdxs = []int32{
 	18, // 11: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
 	19, // 12: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
 	20, // 13: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
-	22, // 14: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	23, // 15: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	24, // 16: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	21, // 17: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	25, // 18: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	5,  // 19: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	6,  // 20: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	26, // 21: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	27, // 22: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	7,  // 23: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	7,  // 24: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	11, // 25: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	8,  // 26: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	11, // 27: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	28, // 28: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	28, // 29: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	27, // 30: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	21, // 14: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
+	22, // 15: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
+	23, // 16: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
+	24, // 17: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
+	26, // 18: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	27, // 19: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	28, // 20: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	25, // 21: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	29, // 22: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	5,  // 23: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	6,  // 24: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	30, // 25: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	31, // 26: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	7,  // 27: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	7,  // 28: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	11, // 29: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	8,  // 30: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	11, // 31: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	32, // 32: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	32, // 33: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	31, // 34: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	31, // 35: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	33, // 36: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1881,6 +2286,7 @@ func file_command_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_common_proto_init()
+	file_state_proto_init()
 	file_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_OpenMount)(nil),
 		(*Command_CloseMounts)(nil),
@@ -1896,14 +2302,19 @@ func file_command_proto_init() {
 		(*Command_SetRules)(nil),
 		(*Command_Tick)(nil),
 		(*Command_UpdatePack)(nil),
+		(*Command_ExpireGenerations)(nil),
+		(*Command_PruneRecords)(nil),
+		(*Command_CompactWorkspace)(nil),
+		(*Command_FinishCollection)(nil),
 	}
+	file_command_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,166 @@
+package state
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Package gc decides what to remove, on a snapshot. The commands in this file apply
+// its decisions, and check again whatever can have changed since that snapshot (I7).
+
+// The debt at which a workspace is compacted without waiting for the retention.
+const (
+	maxInlineCountDebt = 1024
+	maxInlineBytesDebt = 8 << 20
+	maxPackCountDebt   = 16
+)
+
+// urgentClock is the position in the collection queue of a workspace that has too much debt.
+const urgentClock = math.MinInt64
+
+// noteGarbage records that something may be collectable once the retention has passed since clock.
+func (t *transaction) noteGarbage(workspace *pb.WorkspaceRecord, clock int64) {
+	workspace.GarbageIndex = t.global.Index
+	if workspace.GarbageClock == nil || clock < *workspace.GarbageClock {
+		workspace.GarbageClock = &clock
+	}
+}
+
+// updateCollectionQueue keeps exactly the workspaces with work in the queue, so that idle ones cost nothing.
+func (t *transaction) updateCollectionQueue(workspace *pb.WorkspaceRecord) {
+	debt, clock := workspace.Debt, workspace.GarbageClock
+	if workspace.Status != statusLive {
+		clock = nil
+	} else if debt.GetInlineCount() >= maxInlineCountDebt || debt.GetInlineBytes() >= maxInlineBytesDebt || debt.GetPackCount() >= maxPackCountDebt {
+		clock = new(int64(urgentClock))
+	}
+	old := workspace.QueuedClock
+	if old != nil && clock != nil && *old == *clock {
+		return
+	}
+	if old != nil {
+		t.delete(makeKey(tableCollectionQueue, encodeClock(*old), workspace.Id))
+	}
+	if clock != nil {
+		t.set(makeKey(tableCollectionQueue, encodeClock(*clock), workspace.Id), nil)
+	}
+	workspace.QueuedClock = clock
+}
+
+// isRoot reports whether the generation is the head, tagged or pinned.
+func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) bool {
+	generation := record.Info.Generation
+	return generation == workspace.Head || len(record.Info.Tags) > 0 || s.get(makePinKey(workspace, generation)) != nil ||
+		len(record.MountId) > 0 && s.get(makeKey(tableMount, record.MountId)) != nil
+}
+
+// getSupersededClock returns the clock of the next generation. If that one has expired, this one is long past the retention.
+func (s *store) getSupersededClock(workspace *pb.WorkspaceRecord, generation uint64) int64 {
+	if next := s.getGeneration(workspace, generation+1); next != nil {
+		return next.Clock
+	}
+	return -maxDuration
+}
+
+func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Result, error) {
+	workspace, err := t.findWorkspaceByID(expiry.WorkspaceId)
+	if err := cmp.Or(err, checkLimit("the number of generations", len(expiry.Generations), MaxListLength)); err != nil {
+		return nil, err
+	}
+	for _, generation := range expiry.Generations {
+		record := t.getGeneration(workspace, generation)
+		if record != nil && !t.isRoot(workspace, record) && t.getSupersededClock(workspace, generation) <= t.getRetentionStart() {
+			t.delete(makeGenerationKey(workspace, generation))
+		}
+	}
+	return &pb.Result{}, nil
+}
+
+func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error) {
+	workspace, err := t.findWorkspaceByID(pruning.WorkspaceId)
+	if err := cmp.Or(err, checkLimit("the number of keys", len(pruning.Keys), MaxListLength)); err != nil {
+		return nil, err
+	}
+	for _, shortKey := range pruning.Keys {
+		if len(shortKey) == 0 {
+			return nil, apierror.New(apierror.InvalidArgument, "a key to prune is empty")
+		}
+		key := makeKey(table(shortKey[0]), workspace.Id, shortKey[1:])
+		switch table(shortKey[0]) {
+		case tableRow, tableChangeList, tablePublication:
+			t.delete(key)
+		case tableSummary:
+			// Writing the resolved summary ends its dependence on a publication record.
+			if summary := t.getSummary(workspace, string(shortKey[1:])); isSummaryObsolete(summary, pruning.OldestGeneration) {
+				t.delete(key)
+			} else {
+				t.setRecord(key, summary)
+			}
+		default:
+			return nil, apierror.New(apierror.InvalidArgument, "table %q cannot be pruned", shortKey[0])
+		}
+	}
+	return &pb.Result{}, nil
+}
+
+func isSummaryObsolete(summary *pb.SummaryRecord, oldestGeneration uint64) bool {
+	return summary.ChildCount == 0 && summary.PendingStage == 0 && summary.Generation <= oldestGeneration
+}
+
+// compactWorkspace depends on the epoch and not on the head, so commits cannot starve it. The epoch
+// keeps two collectors from each removing one of two copies of a chunk in reliance on the other.
+func (t *transaction) compactWorkspace(compaction *pb.CompactWorkspace) (*pb.Result, error) {
+	workspace, err := t.findWorkspaceByID(compaction.WorkspaceId)
+	itemCount := len(compaction.AddedPacks) + len(compaction.RemovedPackIds) + len(compaction.RemovedInlineHashes)
+	if err := cmp.Or(err, checkLimit("the number of packs and inline chunks", itemCount, MaxListLength)); err != nil {
+		return nil, err
+	}
+	if workspace.CompactionEpoch != compaction.CompactionEpoch {
+		return nil, apierror.New(apierror.Busy, "workspace %q is at compaction epoch %d, not %d: another collection is running",
+			workspace.Name, workspace.CompactionEpoch, compaction.CompactionEpoch)
+	}
+	workspace.CompactionEpoch++
+	for _, pack := range compaction.AddedPacks {
+		if err := t.addPack(workspace, pack); err != nil {
+			return nil, err
+		}
+	}
+	isSweepable := func(key []byte) bool {
+		value := t.get(key)
+		return value != nil && decodeNumber(value) < min(compaction.SweepIndex, t.global.Index)
+	}
+	for _, packID := range compaction.RemovedPackIds {
+		if isSweepable(makeKey(tablePackReference, workspace.Id, packID)) {
+			t.releasePack(workspace.Id, packID)
+		}
+	}
+	for _, hash := range compaction.RemovedInlineHashes {
+		if key := makeKey(tableInlineChunk, workspace.Id, hash); isSweepable(key) {
+			t.delete(key)
+		}
+	}
+	t.saveWorkspace(workspace)
+	return &pb.Result{}, nil
+}
+
+func (t *transaction) finishCollection(finish *pb.FinishCollection) (*pb.Result, error) {
+	workspace, err := t.findWorkspaceByID(finish.WorkspaceId)
+	if err != nil {
+		return nil, err
+	}
+	debt, paid := getDebt(workspace), finish.PaidDebt
+	debt.InlineCount = max(debt.InlineCount-paid.GetInlineCount(), 0)
+	debt.InlineBytes = max(debt.InlineBytes-paid.GetInlineBytes(), 0)
+	debt.PackCount = max(debt.PackCount-paid.GetPackCount(), 0)
+	if finish.IsFull {
+		workspace.GarbageClock = finish.GarbageClock
+		if workspace.GarbageIndex > finish.SnapshotIndex {
+			t.noteGarbage(workspace, finish.SnapshotClock-t.global.RetentionNs)
+		}
+	}
+	t.saveWorkspace(workspace)
+	return &pb.Result{}, nil
+}

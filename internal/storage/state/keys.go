@@ -1,0 +1,108 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// formatVersion is the version of the keys below and of the values in state.proto.
+const formatVersion = 1
+
+// keyPrefix starts every key. The consensus package owns the rest of the database.
+const keyPrefix = 's'
+
+// A table is the second byte of a key. Numbers in keys are big-endian.
+type table byte
+
+const (
+	tableGlobal          table = 'G' // -> GlobalRecord
+	tableCursor          table = 'U' // table, kind -> where a Tick resumes
+	tableName            table = 'N' // name -> ID of a live workspace
+	tableDeletedName     table = 'D' // name -> ID of the workspace that was deleted last
+	tableWorkspace       table = 'W' // workspace -> WorkspaceRecord
+	tableCollectionQueue table = 'C' // clock, workspace
+	tableSession         table = 'S' // session -> SessionRecord
+	tableAcknowledgement table = 'A' // session -> AcknowledgementRecord
+	tableHolding         table = 'H' // session, NUL, mount or stage -> the log index that opened it
+	tableMount           table = 'M' // mount -> MountRecord
+	tableStage           table = 'T' // stage -> StageRecord
+	tableBatch           table = 'B' // stage, batch index -> Delta; stage -> the publishing Command
+	tableResult          table = 'R' // request -> ResultRecord
+	tableRequestKey      table = 'K' // operation, workspace, NUL, request key -> Result
+	tableTimer           table = 'Q' // kind, clock, subject -> see timerKind
+	tablePack            table = 'P' // pack -> PackRecord
+	tableDroppedLayout   table = 'L' // layout -> the clock at which it left the catalog
+
+	// The keys of these tables continue with a workspace ID.
+	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord
+	tableSummary       table = 'd' // directory -> SummaryRecord
+	tableGeneration    table = 'g' // generation -> GenerationRecord
+	tableChangeList    table = 'c' // stage number, batch index -> paths, each followed by NUL
+	tablePublication   table = 'u' // stage number -> PublicationRecord
+	tablePin           table = 'n' // generation -> count
+	tableTag           table = 't' // name -> generation
+	tableInlineChunk   table = 'i' // hash -> the log index that wrote it, encoded chunk
+	tablePackReference table = 'p' // pack -> the log index that wrote it
+)
+
+var workspaceTables = []table{
+	tableRow, tableSummary, tableGeneration, tableChangeList, tablePublication, tablePin, tableTag, tableInlineChunk, tablePackReference,
+}
+
+// isCached selects the tables of small records that most commands read.
+func (t table) isCached() bool {
+	switch t {
+	case tableName, tableWorkspace, tableSession, tableMount, tableSummary, tablePublication, tablePin:
+		return true
+	default:
+		return false
+	}
+}
+
+func makeKey(t table, parts ...[]byte) []byte {
+	length := 2
+	for _, part := range parts {
+		length += len(part)
+	}
+	key := append(make([]byte, 0, length), keyPrefix, byte(t))
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	return key
+}
+
+var separator = []byte{0}
+
+func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+
+// decodeNumber returns 0 for the value of a missing key.
+func decodeNumber(data []byte) uint64 {
+	if len(data) == 0 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(data)
+}
+
+// encodeClock keeps the order of negative clocks too.
+func encodeClock(clock int64) []byte { return encodeNumber(uint64(clock) ^ 1<<63) }
+func decodeClock(data []byte) int64  { return int64(decodeNumber(data) ^ 1<<63) }
+
+// getPrefixEnd returns the first key after all keys that start with prefix, which starts with keyPrefix.
+func getPrefixEnd(prefix []byte) []byte {
+	length := len(prefix)
+	for prefix[length-1] == 0xff {
+		length--
+	}
+	end := bytes.Clone(prefix[:length])
+	end[length-1]++
+	return end
+}
+
+// getSuccessor returns the first key after key. The empty key stands for the start of a table.
+func getSuccessor(key []byte) []byte {
+	if len(key) == 0 {
+		return nil
+	}
+	return slices.Concat(key, separator)
+}

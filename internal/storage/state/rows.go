@@ -1,0 +1,223 @@
+package state
+
+import (
+	"bytes"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A manifest is stored as one row per version of each path. A path's rows sort newest
+// first, so one seek finds its version in any generation, however many versions it has.
+//
+// A staged row is written before its generation is known. Its key has the lowest generation
+// that the stage can still get, and the stage number. It stays invisible until a publication
+// record maps that number to a generation. That never reorders the versions of a path: a stage
+// is published only if no commit has changed its paths since their rows were written.
+
+// newestGeneration selects the newest published version of a path.
+const newestGeneration = math.MaxUint64
+
+// rowPathOffset is the position of the path in a row's key.
+const rowPathOffset = 2 + id.Size
+
+func makeRowKey(workspaceID []byte, path string, generation, stageNumber uint64) []byte {
+	key := makeKey(tableRow, workspaceID, []byte(path), separator, encodeNumber(^generation))
+	if stageNumber != 0 {
+		key = append(key, encodeNumber(stageNumber)...)
+	}
+	return key
+}
+
+// parseRowKey is the inverse of makeRowKey, for the part of a key after the workspace ID.
+func parseRowKey(suffix []byte) (path []byte, generation, stageNumber uint64) {
+	path, version, _ := bytes.Cut(suffix, separator)
+	return path, ^decodeNumber(version), decodeNumber(version[8:])
+}
+
+// A row is one version of a path. The zero value stands for a path that has none.
+type row struct {
+	*pb.RowRecord
+	generation uint64
+}
+
+func (r row) getKind() manifest.Kind { return manifest.Kind(r.GetEntry().GetKind()) }
+
+// getEntry returns the row's entry with its path, also for a tombstone.
+func (r row) getEntry(path string) *pb.Entry {
+	entry := r.GetEntry()
+	if entry == nil {
+		entry = &pb.Entry{}
+	}
+	entry.Path = []byte(path)
+	return entry
+}
+
+func (r row) parseEntry(path string) manifest.Entry {
+	entry, err := manifest.FromProto(r.getEntry(path))
+	abortOnError(err)
+	return entry
+}
+
+// getForeignGeneration returns the newest generation, up to this row, in which a mount other than writer changed the path.
+func (r row) getForeignGeneration(writer uint64) uint64 {
+	if r.GetWriter() == writer {
+		return r.GetOtherGeneration()
+	}
+	return r.generation
+}
+
+// A rowReader looks up the rows of one workspace with one iterator.
+type rowReader struct {
+	*store
+	workspace *pb.WorkspaceRecord
+	iterator  *pebble.Iterator
+	// publications caches the generations of stages, with 0 for one that is not published.
+	publications map[uint64]uint64
+}
+
+// openRows returns a reader that the caller closes.
+func (s *store) openRows(workspace *pb.WorkspaceRecord) *rowReader {
+	return &rowReader{store: s, workspace: workspace}
+}
+
+func (r *rowReader) close() {
+	if r.iterator != nil {
+		closeIterator(r.iterator)
+	}
+}
+
+func (r *rowReader) setBounds(lower, upper []byte) {
+	if r.iterator == nil {
+		r.iterator = r.openIterator(lower, upper)
+	} else {
+		r.iterator.SetBounds(lower, upper)
+	}
+}
+
+func (r *rowReader) seek(key []byte) {
+	r.counts.reads++
+	r.iterator.SeekGE(key)
+	abortOnError(r.iterator.Error())
+}
+
+func (r *rowReader) step() {
+	r.counts.reads++
+	r.iterator.Next()
+	abortOnError(r.iterator.Error())
+}
+
+func (r *rowReader) isAtPath(path string) bool {
+	if !r.iterator.Valid() {
+		return false
+	}
+	suffix := r.iterator.Key()[rowPathOffset:]
+	return len(suffix) > len(path) && suffix[len(path)] == 0 && string(suffix[:len(path)]) == path
+}
+
+func (s *store) getPublication(workspaceID []byte, stageNumber uint64) *pb.PublicationRecord {
+	return getRecord[pb.PublicationRecord](s, makeKey(tablePublication, workspaceID, encodeNumber(stageNumber)))
+}
+
+func (r *rowReader) getPublishedGeneration(stageNumber uint64) uint64 {
+	generation, ok := r.publications[stageNumber]
+	if !ok {
+		generation = r.getPublication(r.workspace.Id, stageNumber).GetGeneration()
+		if r.publications == nil {
+			r.publications = map[uint64]uint64{}
+		}
+		r.publications[stageNumber] = generation
+	}
+	return generation
+}
+
+// findVersion returns the version of path in generation.
+func (r *rowReader) findVersion(path string, generation uint64) row {
+	version, _ := r.findVersionAndStaged(path, generation)
+	return version
+}
+
+// findVersionAndStaged also returns the row of the stage that is being published, if it is above that version.
+func (r *rowReader) findVersionAndStaged(path string, generation uint64) (version, staged row) {
+	start := makeRowKey(r.workspace.Id, path, generation, 0)
+	r.setBounds(start, getPrefixEnd(start[:len(start)-8]))
+	r.seek(start)
+	return r.advance(path, generation)
+}
+
+// advance moves the iterator forward among the rows of path, to its version in generation.
+func (r *rowReader) advance(path string, generation uint64) (version, staged row) {
+	for r.isAtPath(path) {
+		_, rowGeneration, stageNumber := parseRowKey(r.iterator.Key()[rowPathOffset:])
+		if rowGeneration > generation {
+			r.seek(makeRowKey(r.workspace.Id, path, generation, 0))
+			continue
+		}
+		current := row{decodeRecord[pb.RowRecord](getValue(r.iterator)), rowGeneration}
+		if stageNumber == 0 {
+			return current, staged
+		}
+		if stageNumber == getPublishingStage(r.workspace).GetNumber() {
+			staged = current
+		} else if current.generation = r.getPublishedGeneration(stageNumber); current.generation != 0 && current.generation <= generation && !current.IsGuard {
+			return current, staged
+		}
+		r.step()
+	}
+	return row{}, staged
+}
+
+// scanPaths iterates over the paths from start on that have rows. The iterator is at a path's newest
+// row when the path is yielded, and the loop body may call advance with descending generations.
+func (r *rowReader) scanPaths(start []byte) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		prefix := makeKey(tableRow, r.workspace.Id)
+		r.setBounds(prefix, getPrefixEnd(prefix))
+		for r.seek(slices.Concat(prefix, start)); r.iterator.Valid(); {
+			pathBytes, _, _ := parseRowKey(r.iterator.Key()[rowPathOffset:])
+			path := string(pathBytes)
+			if !yield(path) {
+				return
+			}
+			if r.isAtPath(path) {
+				r.step() // Most paths have one row, and a step is cheaper than a seek.
+			}
+			if r.isAtPath(path) {
+				r.seek(makeKey(tableRow, r.workspace.Id, []byte(path), []byte{1}))
+			}
+		}
+	}
+}
+
+// getSummary returns the summary of directory, in which only the stage that is being published can be pending.
+func (s *store) getSummary(workspace *pb.WorkspaceRecord, directory string) *pb.SummaryRecord {
+	summary := decodeRecord[pb.SummaryRecord](s.get(makeKey(tableSummary, workspace.Id, []byte(directory))))
+	if summary.PendingStage == 0 || summary.PendingStage == getPublishingStage(workspace).GetNumber() {
+		return summary
+	}
+	if publication := s.getPublication(workspace.Id, summary.PendingStage); publication != nil && summary.PendingChangeCount > 0 {
+		summary.ChildCount += summary.PendingChildCount
+		recordChange(summary, publication.Generation, publication.Writer)
+	}
+	summary.PendingStage, summary.PendingChildCount, summary.PendingChangeCount = 0, 0, 0
+	return summary
+}
+
+func recordChange(summary *pb.SummaryRecord, generation, writer uint64) {
+	summary.OtherGeneration = getForeignSubtreeGeneration(summary, writer)
+	summary.Generation, summary.Writer = generation, writer
+}
+
+// getForeignSubtreeGeneration returns the newest generation in which a mount other than writer changed a descendant.
+func getForeignSubtreeGeneration(summary *pb.SummaryRecord, writer uint64) uint64 {
+	if summary.Writer == writer {
+		return summary.OtherGeneration
+	}
+	return summary.Generation
+}

@@ -1,0 +1,217 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// maxCachedRecordBytes bounds the key and value of a cached record.
+const maxCachedRecordBytes = 1024
+
+// A storageFailure is a failed read or write, or a corrupt record. It travels as a panic to the
+// exported method, so that inside the package an error value is always a refusal.
+type storageFailure struct{ err error }
+
+func abortOnError(err error) {
+	if err != nil {
+		panic(storageFailure{err})
+	}
+}
+
+// catchFailure is deferred by every exported method that touches the database.
+func catchFailure(err *error) {
+	switch value := recover().(type) {
+	case nil:
+	case storageFailure:
+		*err = fmt.Errorf("replicated state: %w", value.err)
+	default:
+		panic(value)
+	}
+}
+
+// accessCounts measures work in records, for tests of cost.
+type accessCounts struct{ reads, writes int }
+
+// A store reads the state, for a View or for a transaction.
+type store struct {
+	reader pebble.Reader
+	counts *accessCounts
+	// pending and cache are set only during apply. In both, a nil value is a missing key.
+	// Point reads see pending writes, and iterators do not.
+	pending map[string][]byte
+	cache   *simplelru.LRU[string, []byte]
+}
+
+// get returns the value of key, which the caller must not modify, or nil.
+func (s *store) get(key []byte) []byte {
+	s.counts.reads++
+	if value, ok := s.pending[string(key)]; ok {
+		return value
+	}
+	isCached := s.cache != nil && table(key[1]).isCached()
+	if isCached {
+		if value, ok := s.cache.Get(string(key)); ok {
+			return value
+		}
+	}
+	value, closer, err := s.reader.Get(key)
+	if !errors.Is(err, pebble.ErrNotFound) {
+		abortOnError(err)
+		value = append([]byte{}, value...)
+		abortOnError(closer.Close())
+	}
+	if isCached {
+		s.updateCache(string(key), value)
+	}
+	return value
+}
+
+func (s *store) updateCache(key string, value []byte) {
+	if len(key)+len(value) <= maxCachedRecordBytes {
+		s.cache.Add(key, value)
+	} else {
+		s.cache.Remove(key)
+	}
+}
+
+type messagePointer[T any] interface {
+	*T
+	proto.Message
+}
+
+func decodeRecord[T any, P messagePointer[T]](value []byte) P {
+	record := P(new(T))
+	if err := proto.Unmarshal(value, record); err != nil {
+		abortOnError(fmt.Errorf("decode %T: %w", record, err))
+	}
+	return record
+}
+
+// encodeRecord never returns nil.
+func encodeRecord(record proto.Message) []byte {
+	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{}, record)
+	abortOnError(err)
+	return value
+}
+
+// getRecord returns nil for a missing key.
+func getRecord[T any, P messagePointer[T]](s *store, key []byte) P {
+	value := s.get(key)
+	if value == nil {
+		return nil
+	}
+	return decodeRecord[T, P](value)
+}
+
+func (s *store) openIterator(lower, upper []byte) *pebble.Iterator {
+	iterator, err := s.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	abortOnError(err)
+	return iterator
+}
+
+// closeIterator also reports the error that ended an iteration early.
+func closeIterator(iterator *pebble.Iterator) { abortOnError(iterator.Close()) }
+
+func getValue(iterator *pebble.Iterator) []byte {
+	value, err := iterator.ValueAndErr()
+	abortOnError(err)
+	return value
+}
+
+// scan iterates over the records whose keys are prefix and a suffix of at least start.
+// It yields suffixes and values, which are valid for one iteration.
+func (s *store) scan(prefix, start []byte) iter.Seq2[[]byte, []byte] {
+	return s.scanRange(prefix, slices.Concat(prefix, start), getPrefixEnd(prefix), (*pebble.Iterator).First, (*pebble.Iterator).Next)
+}
+
+// scanBackward is scan in descending order, over the suffixes below end.
+func (s *store) scanBackward(prefix, end []byte) iter.Seq2[[]byte, []byte] {
+	return s.scanRange(prefix, prefix, slices.Concat(prefix, end), (*pebble.Iterator).Last, (*pebble.Iterator).Prev)
+}
+
+func (s *store) scanRange(prefix, lower, upper []byte, begin, step func(*pebble.Iterator) bool) iter.Seq2[[]byte, []byte] {
+	return func(yield func(suffix, value []byte) bool) {
+		iterator := s.openIterator(lower, upper)
+		defer closeIterator(iterator)
+		for valid := begin(iterator); valid; valid = step(iterator) {
+			s.counts.reads++
+			if !yield(iterator.Key()[len(prefix):], getValue(iterator)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *store) getGlobal() *pb.GlobalRecord {
+	global := getRecord[pb.GlobalRecord](s, makeKey(tableGlobal))
+	if global == nil {
+		return &pb.GlobalRecord{FormatVersion: formatVersion, RetentionNs: int64(DefaultRetention), LeaseTtlNs: int64(DefaultLeaseTTL)}
+	}
+	if global.FormatVersion > formatVersion {
+		abortOnError(fmt.Errorf("format version %d is newer than version %d, which this build supports", global.FormatVersion, formatVersion))
+	}
+	return global
+}
+
+// A transaction applies one log entry. It buffers its writes, so that a refusal writes nothing.
+type transaction struct {
+	store
+	batch      *pebble.Batch
+	membership *pb.Membership
+	// global has the entry's index and clock.
+	global *pb.GlobalRecord
+	// clearedPrefixes are deleted after the pending writes.
+	clearedPrefixes [][]byte
+}
+
+func (t *transaction) set(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	t.pending[string(key)] = value
+}
+
+func (t *transaction) setRecord(key []byte, record proto.Message) { t.set(key, encodeRecord(record)) }
+
+func (t *transaction) delete(key []byte) { t.pending[string(key)] = nil }
+
+// deletePrefix takes effect at the next flush.
+func (t *transaction) deletePrefix(prefix []byte) {
+	t.clearedPrefixes = append(t.clearedPrefixes, bytes.Clone(prefix))
+}
+
+// flush moves the buffered writes into the batch.
+func (t *transaction) flush() {
+	t.counts.writes += len(t.pending) + len(t.clearedPrefixes)
+	for key, value := range t.pending {
+		if value == nil {
+			abortOnError(t.batch.Delete([]byte(key), nil))
+		} else {
+			abortOnError(t.batch.Set([]byte(key), value, nil))
+		}
+		if table(key[1]).isCached() {
+			t.updateCache(key, value)
+		}
+	}
+	for _, prefix := range t.clearedPrefixes {
+		abortOnError(t.batch.DeleteRange(prefix, getPrefixEnd(prefix), nil))
+		if table(prefix[1]).isCached() {
+			t.cache.Purge()
+		}
+	}
+	t.discard()
+}
+
+// discard drops the writes since the last flush.
+func (t *transaction) discard() {
+	t.pending, t.clearedPrefixes = make(map[string][]byte, 16), nil
+}

@@ -1,0 +1,208 @@
+package state
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// maxPageLength bounds the elements of a response that lists workspaces, generations or mounts.
+const maxPageLength = 1000
+
+// maxPageBytes ends a page early.
+const maxPageBytes = 1 << 20
+
+// View reads one consistent state. It ignores min_index, for which its creator waits.
+// It is not safe for concurrent use. What it returns belongs to the caller.
+type View struct {
+	store
+}
+
+// NewView returns a view of reader, which must not change, such as a Pebble snapshot.
+func NewView(reader pebble.Reader) *View {
+	return &View{store{reader: reader, counts: &accessCounts{}}}
+}
+
+// GetGlobal returns the index and clock of the last applied command, and the settings.
+func (v *View) GetGlobal() (_ *pb.GlobalRecord, err error) {
+	defer catchFailure(&err)
+	return v.getGlobal(), nil
+}
+
+// GetClock returns the log clock.
+func (v *View) GetClock() (int64, error) {
+	global, err := v.GetGlobal()
+	return global.GetClock(), err
+}
+
+// GetUploadHorizon returns the stored_clock below which no receipt is accepted, now or later.
+func (v *View) GetUploadHorizon() (_ int64, err error) {
+	defer catchFailure(&err)
+	return getUploadHorizon(v.getGlobal()), nil
+}
+
+// GetWorkspace returns the live workspace with the requested name.
+func (v *View) GetWorkspace(request *pb.GetWorkspaceRequest) (_ *pb.WorkspaceInfo, err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspace(request.GetWorkspace())
+	if err != nil {
+		return nil, err
+	}
+	return describeWorkspace(workspace), nil
+}
+
+// ListWorkspaces returns one page of the live workspaces, by name.
+func (v *View) ListWorkspaces(request *pb.ListWorkspacesRequest) (_ *pb.ListWorkspacesResponse, err error) {
+	defer catchFailure(&err)
+	response := &pb.ListWorkspacesResponse{}
+	var page pageBudget
+	for _, workspaceID := range v.scan(makeKey(tableName), getSuccessor([]byte(request.GetAfter()))) {
+		info := describeWorkspace(v.getWorkspace(workspaceID))
+		if response.More = !page.add(info, maxPageLength); response.More {
+			break
+		}
+		response.Workspaces = append(response.Workspaces, info)
+	}
+	return response, nil
+}
+
+// ListOpenMounts returns one page of the open mounts, by ID.
+func (v *View) ListOpenMounts(request *pb.ListOpenMountsRequest) (_ *pb.ListOpenMountsResponse, err error) {
+	defer catchFailure(&err)
+	response := &pb.ListOpenMountsResponse{}
+	var page pageBudget
+	for _, value := range v.scan(makeKey(tableMount), getSuccessor(request.GetAfter())) {
+		mount := decodeRecord[pb.MountRecord](value)
+		if response.More = !page.add(mount, maxPageLength); response.More {
+			break
+		}
+		response.Mounts = append(response.Mounts, &pb.OpenMountInfo{
+			MountId: mount.Id, Executor: mount.Session, Workspace: v.getWorkspace(mount.WorkspaceId).GetName(),
+			Generation: mount.Generation, OpenedNs: mount.OpenedNs, Labels: mount.Labels,
+		})
+	}
+	return response, nil
+}
+
+// LookupRequest returns the result that is recorded under the command's request_key.
+func (v *View) LookupRequest(request *pb.LookupRequestRequest) (_ *pb.LookupRequestResponse, err error) {
+	defer catchFailure(&err)
+	response := &pb.LookupRequestResponse{}
+	if key := getScopedKey(request.GetCommand()); key != nil {
+		response.Result = getRecord[pb.Result](&v.store, key)
+	}
+	if response.Result != nil {
+		global := v.getGlobal()
+		response.Result.Index, response.Result.Clock, response.Result.Replayed = global.Index, global.Clock, true
+	}
+	return response, nil
+}
+
+// ReadLog returns one page of the retained generations, newest first.
+func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspace(request.GetWorkspace())
+	if err := cmp.Or(err, validatePathOrRoot(request.GetPath())); err != nil {
+		return nil, err
+	}
+	rows := v.openRows(workspace)
+	defer rows.close()
+	response := &pb.ReadLogResponse{}
+	var page pageBudget
+	limit := int(min(cmp.Or(request.Limit, maxPageLength), maxPageLength))
+	end := encodeNumber(cmp.Or(request.BeforeGeneration, math.MaxUint64))
+	for _, value := range v.scanBackward(makeKey(tableGeneration, workspace.Id), end) {
+		record := decodeRecord[pb.GenerationRecord](value)
+		if len(request.Path) > 0 && !rows.hasChanged(record, string(request.Path)) {
+			continue
+		}
+		if !page.add(record.Info, limit) {
+			response.NextGeneration = record.Info.Generation + 1
+			break
+		}
+		response.Generations = append(response.Generations, record.Info)
+	}
+	return response, nil
+}
+
+// hasChanged reports whether the generation changed directory or one of its descendants.
+func (r *rowReader) hasChanged(record *pb.GenerationRecord, directory string) (isChanged bool) {
+	generation := record.Info.Generation
+	if generation == 1 {
+		return r.findVersion(directory, generation).generation == generation
+	}
+	r.visitChangedPaths(r.workspace, record, func(path []byte) bool {
+		isChanged = manifest.IsWithin(string(path), directory) && r.findVersion(string(path), generation).generation == generation
+		return !isChanged
+	})
+	return isChanged
+}
+
+// GetInlineChunk returns the encoded chunk, or nil if the workspace does not have it inline.
+func (v *View) GetInlineChunk(workspaceID id.Workspace, hash chunk.Hash) (_ []byte, err error) {
+	defer catchFailure(&err)
+	return v.getInlineChunk(workspaceID.Bytes(), hash[:]), nil
+}
+
+func (s *store) getInlineChunk(workspaceID, hash []byte) []byte {
+	if value := s.get(makeKey(tableInlineChunk, workspaceID, hash)); value != nil {
+		return value[8:]
+	}
+	return nil
+}
+
+// ListWorkspacePacks returns the packs of the workspace and its open stages, by ID. An unknown workspace has none.
+func (v *View) ListWorkspacePacks(workspaceID id.Workspace) (packs []*pb.Pack, err error) {
+	defer catchFailure(&err)
+	for packID := range v.scan(makeKey(tablePackReference, workspaceID.Bytes()), nil) {
+		packs = append(packs, v.getPack(packID).GetPack())
+	}
+	return packs, nil
+}
+
+// GetPack returns nil if the pack is not in the catalog.
+func (v *View) GetPack(packID id.Pack) (_ *pb.Pack, err error) {
+	defer catchFailure(&err)
+	return v.getPack(packID.Bytes()).GetPack(), nil
+}
+
+// ListPacks returns up to limit packs of the catalog whose IDs follow after. The zero ID starts at the first.
+func (v *View) ListPacks(after id.Pack, limit int) (packs []*pb.Pack, err error) {
+	defer catchFailure(&err)
+	var start []byte
+	if !after.IsZero() {
+		start = getSuccessor(after.Bytes())
+	}
+	for _, value := range v.scan(makeKey(tablePack), start) {
+		if len(packs) >= limit {
+			break
+		}
+		packs = append(packs, decodeRecord[pb.PackRecord](value).Pack)
+	}
+	return packs, nil
+}
+
+// IsLayoutDropped reports whether the layout left the catalog since the upload horizon.
+// If so, a node may delete its files whatever their stored_clock.
+func (v *View) IsLayoutDropped(layoutID id.Layout) (_ bool, err error) {
+	defer catchFailure(&err)
+	value := v.get(makeKey(tableDroppedLayout, layoutID.Bytes()))
+	return value != nil && decodeClock(value) >= getUploadHorizon(v.getGlobal()), nil
+}
+
+// VisitGenerations calls visit for each retained generation, oldest first, until it fails.
+func (v *View) VisitGenerations(workspaceID id.Workspace, visit func(*pb.GenerationInfo) error) (err error) {
+	defer catchFailure(&err)
+	for _, value := range v.scan(makeKey(tableGeneration, workspaceID.Bytes()), nil) {
+		if err := visit(decodeRecord[pb.GenerationRecord](value).Info); err != nil {
+			return err
+		}
+	}
+	return nil
+}

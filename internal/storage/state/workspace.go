@@ -1,0 +1,231 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	statusLive     = pb.WorkspaceStatus_WORKSPACE_STATUS_LIVE
+	statusBuilding = pb.WorkspaceStatus_WORKSPACE_STATUS_BUILDING
+	statusDeleted  = pb.WorkspaceStatus_WORKSPACE_STATUS_DELETED
+	statusPurging  = pb.WorkspaceStatus_WORKSPACE_STATUS_PURGING
+)
+
+func (s *store) getWorkspace(workspaceID []byte) *pb.WorkspaceRecord {
+	return getRecord[pb.WorkspaceRecord](s, makeKey(tableWorkspace, workspaceID))
+}
+
+func (t *transaction) saveWorkspace(workspace *pb.WorkspaceRecord) {
+	t.updateCollectionQueue(workspace)
+	t.setRecord(makeKey(tableWorkspace, workspace.Id), workspace)
+}
+
+// findWorkspace returns the live workspace with this name.
+func (s *store) findWorkspace(name string) (*pb.WorkspaceRecord, error) {
+	if workspaceID := s.get(makeKey(tableName, []byte(name))); workspaceID != nil {
+		return s.getWorkspace(workspaceID), nil
+	}
+	if err := manifest.ValidateName("workspace", name); err != nil {
+		return nil, err
+	}
+	if s.get(makeKey(tableDeletedName, []byte(name))) != nil {
+		return nil, apierror.New(apierror.NotFound, "workspace %q was deleted", name)
+	}
+	return nil, apierror.New(apierror.NotFound, "workspace %q does not exist", name)
+}
+
+// findWorkspaceByID returns a workspace that is live or can be undeleted.
+func (s *store) findWorkspaceByID(workspaceID []byte) (*pb.WorkspaceRecord, error) {
+	workspace := s.getWorkspace(workspaceID)
+	if workspace == nil || workspace.Status != statusLive && workspace.Status != statusDeleted {
+		return nil, apierror.New(apierror.NotFound, "the workspace with ID %.16x does not exist", workspaceID)
+	}
+	return workspace, nil
+}
+
+func describeWorkspace(workspace *pb.WorkspaceRecord) *pb.WorkspaceInfo {
+	return &pb.WorkspaceInfo{Id: workspace.Id, Name: workspace.Name, Generation: workspace.Head, Rules: workspace.Rules, Deleted: workspace.Status != statusLive}
+}
+
+func (t *transaction) checkNameIsFree(name string) error {
+	if t.get(makeKey(tableName, []byte(name))) != nil {
+		return apierror.New(apierror.AlreadyExists, "workspace %q already exists", name)
+	}
+	return manifest.ValidateName("workspace", name)
+}
+
+// newWorkspace returns the unsaved record of a workspace that has no name and no generation yet.
+func (t *transaction) newWorkspace(workspaceID []byte) (*pb.WorkspaceRecord, error) {
+	if err := validateID("workspace_id", workspaceID); err != nil {
+		return nil, err
+	}
+	if t.getWorkspace(workspaceID) != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "workspace ID %x is already in use", workspaceID)
+	}
+	return &pb.WorkspaceRecord{Id: workspaceID, Status: statusBuilding}, nil
+}
+
+func (t *transaction) createWorkspace(r request, create *pb.CreateWorkspace) (*pb.Result, error) {
+	if err := cmp.Or(
+		t.checkNameIsFree(create.Name), validateDescription(create.Author, create.Message),
+		validateRules(create.Rules), validatePayload(create.Payload),
+	); err != nil {
+		return nil, err
+	}
+	workspace, totals, err := t.finishImport(r, create)
+	if err != nil {
+		return nil, err
+	}
+	workspace.Rules = create.Rules
+	return t.publishWorkspace(r, workspace, create.Name, totals, &pb.GenerationInfo{Author: create.Author, Message: create.Message})
+}
+
+// finishImport completes the rows of generation 1 and returns their totals.
+func (t *transaction) finishImport(r request, create *pb.CreateWorkspace) (*pb.WorkspaceRecord, *pb.Totals, error) {
+	if len(create.Payload.GetStageId()) > 0 {
+		stage, err := t.findCompleteStage(r, nil, create.WorkspaceId)
+		if err != nil {
+			return nil, nil, err
+		}
+		workspace := t.getWorkspace(stage.WorkspaceId)
+		t.closeStage(stage, workspace)
+		return workspace, stage.Progress.Totals, nil
+	}
+	workspace, err := t.newWorkspace(create.WorkspaceId)
+	if err != nil {
+		return nil, nil, err
+	}
+	e := t.openEditor(workspace, nil, newProgress())
+	defer e.close()
+	err = e.applyDirect(create.Payload.GetDelta())
+	e.saveBatch()
+	return workspace, e.progress.Totals, err
+}
+
+func (t *transaction) publishWorkspace(r request, workspace *pb.WorkspaceRecord, name string, totals *pb.Totals, info *pb.GenerationInfo) (*pb.Result, error) {
+	workspace.Name, workspace.Status = name, statusLive
+	if workspace.Debt != nil {
+		workspace.Debt.PackCount = 0 // These packs are already in path order.
+	}
+	t.set(makeKey(tableName, []byte(name)), workspace.Id)
+	return t.publishGeneration(r, workspace, totals, &pb.GenerationRecord{Info: info})
+}
+
+func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
+	workspace, err := t.findWorkspace(update.Workspace)
+	if err := cmp.Or(err, validateRules(update.Rules)); err != nil {
+		return nil, err
+	}
+	workspace.Rules = update.Rules
+	t.saveWorkspace(workspace)
+	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
+}
+
+// setTag adds or deletes a tag. A tag does not move, because that could expose a generation to collection unasked.
+func (t *transaction) setTag(tag *pb.SetTag) (*pb.Result, error) {
+	workspace, err := t.findWorkspace(tag.Workspace)
+	if err := cmp.Or(err, manifest.ValidateName("tag", tag.Name)); err != nil {
+		return nil, err
+	}
+	key := makeKey(tableTag, workspace.Id, []byte(tag.Name))
+	tagged := decodeNumber(t.get(key))
+	var record *pb.GenerationRecord
+	if tag.Delete {
+		if tagged == 0 {
+			return nil, apierror.New(apierror.NotFound, "workspace %q has no tag %q", workspace.Name, tag.Name)
+		}
+		record = t.getGeneration(workspace, tagged)
+		record.Info.Tags = slices.DeleteFunc(record.Info.Tags, func(name string) bool { return name == tag.Name })
+		t.delete(key)
+		t.noteGarbage(workspace, t.getRetentionStart())
+		t.saveWorkspace(workspace)
+	} else {
+		if record, err = t.findGeneration(workspace, tag.Generation); err != nil {
+			return nil, err
+		}
+		if tagged == 0 {
+			record.Info.Tags = append(record.Info.Tags, tag.Name)
+			t.set(key, encodeNumber(record.Info.Generation))
+		} else if tagged != record.Info.Generation {
+			return nil, apierror.New(apierror.AlreadyExists, "tag %q of workspace %q names generation %d: delete it first", tag.Name, workspace.Name, tagged)
+		}
+	}
+	t.saveGeneration(workspace, record)
+	return &pb.Result{Workspace: describeWorkspace(workspace), Generation: record.Info},
+		checkLimit("the number of tags on a generation", len(record.Info.Tags), maxTagsPerGeneration)
+}
+
+func (t *transaction) deleteWorkspace(deletion *pb.DeleteWorkspace) (*pb.Result, error) {
+	workspace, err := t.findWorkspace(deletion.Workspace)
+	if err != nil {
+		return nil, err
+	}
+	if workspace.PinCount > 0 {
+		return nil, apierror.New(apierror.Busy, "workspace %q is mounted or is being forked", workspace.Name)
+	}
+	workspace.Status, workspace.DeletedClock = statusDeleted, t.global.Clock
+	t.delete(makeKey(tableName, []byte(workspace.Name)))
+	t.set(makeKey(tableDeletedName, []byte(workspace.Name)), workspace.Id)
+	t.startTimer(timerDeletedWorkspace, t.global.Clock, workspace.Id, nil)
+	t.saveWorkspace(workspace)
+	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
+}
+
+func (t *transaction) undeleteWorkspace(undeletion *pb.UndeleteWorkspace) (*pb.Result, error) {
+	name := undeletion.Workspace
+	if err := t.checkNameIsFree(name); err != nil {
+		return nil, err
+	}
+	workspace := t.getWorkspace(t.get(makeKey(tableDeletedName, []byte(name))))
+	if workspace == nil || workspace.DeletedClock <= t.getRetentionStart() {
+		return nil, apierror.New(apierror.NotFound, "no workspace %q was deleted within the retention", name)
+	}
+	workspace.Status = statusLive
+	t.delete(makeKey(tableDeletedName, []byte(name)))
+	t.set(makeKey(tableName, []byte(name)), workspace.Id)
+	t.saveWorkspace(workspace)
+	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
+}
+
+// expireDeletedWorkspace starts the purge, unless the workspace was undeleted or deleted again.
+func (t *transaction) expireDeletedWorkspace(workspaceID []byte) {
+	workspace := t.getWorkspace(workspaceID)
+	if workspace.GetStatus() != statusDeleted || workspace.DeletedClock > t.getRetentionStart() {
+		return
+	}
+	if key := makeKey(tableDeletedName, []byte(workspace.Name)); bytes.Equal(t.get(key), workspaceID) {
+		t.delete(key)
+	}
+	t.startPurge(workspace)
+}
+
+func (t *transaction) startPurge(workspace *pb.WorkspaceRecord) {
+	workspace.Status = statusPurging
+	t.startTimer(timerPurge, t.global.Clock, workspace.Id, nil)
+	t.saveWorkspace(workspace)
+}
+
+// purgeWorkspace releases the workspace's stages and packs within budget, and then deletes its records.
+func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
+	for packID := range t.scan(makeKey(tablePackReference, workspaceID), nil) {
+		if !budget.spend(1) {
+			t.startTimer(timerPurge, t.global.Clock, workspaceID, nil)
+			return
+		}
+		t.releasePack(workspaceID, packID)
+	}
+	for _, reference := range t.getWorkspace(workspaceID).GetStages() {
+		t.abortStage(t.getStage(reference.Id))
+	}
+	for _, table := range workspaceTables {
+		t.deletePrefix(makeKey(table, workspaceID))
+	}
+	budget.spend(len(workspaceTables))
+	t.delete(makeKey(tableWorkspace, workspaceID))
+}
