@@ -1,0 +1,151 @@
+package storageclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// While a call to the leader is outstanding, the client asks other nodes who leads,
+// so a paused or partitioned leader costs an election and not a TCP timeout.
+// The interval grows with the age of the call, and all calls share one poll.
+const (
+	minPollInterval = 50 * time.Millisecond
+	maxPollInterval = time.Second
+)
+
+var errLeaderChanged = errors.New("the leader changed")
+
+// leaderGuess is guarded by Client.mutex.
+type leaderGuess struct {
+	// nodeID is 0 when the leader is unknown.
+	nodeID uint64
+	term   uint64
+	// changed is closed and replaced when another leader is confirmed.
+	changed     chan struct{}
+	confirmedID uint64
+	confirmedAt time.Time
+	polledAt    time.Time
+}
+
+func (g *leaderGuess) confirm(nodeID uint64) {
+	if nodeID != g.confirmedID || nodeID != g.nodeID {
+		close(g.changed)
+		g.changed = make(chan struct{})
+	}
+	g.nodeID, g.confirmedID, g.confirmedAt = nodeID, nodeID, time.Now()
+}
+
+func (c *Client) getLeaderGuess() (leaderGuess, *node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.leader, c.findNode(c.leader.nodeID)
+}
+
+// CallLeader calls the leader and follows it through elections. The call may
+// block for long, and must be safe to repeat.
+func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context, pbconnect.StorageServiceClient) (T, error)) (T, error) {
+	retries := newRetrier()
+	for isRedirected := false; ; {
+		guess, target := c.getLeaderGuess()
+		if target == nil {
+			target = c.listNodes()[0]
+		}
+		attemptContext, cancel := context.WithCancelCause(ctx)
+		watcher := time.AfterFunc(minPollInterval, func() { cancel(c.watchLeader(attemptContext, target)) })
+		result, err := call(attemptContext, target.api)
+		watcher.Stop()
+		cancel(nil)
+		if err == nil {
+			if guess.nodeID == 0 {
+				c.redirectLeader(0, target.member.GetId())
+			}
+			return result, nil
+		}
+		failure, retryable := classifyError(err)
+		if !retryable {
+			return result, failure
+		}
+		if cause := context.Cause(attemptContext); apierror.HasCode(cause, apierror.Unavailable) && !errors.Is(cause, context.Canceled) && ctx.Err() == nil {
+			return result, cause
+		}
+		if failure.Code != apierror.Busy && ctx.Err() == nil {
+			c.suspectNodeUnlessFollower(target, failure)
+			if !c.redirectLeader(target.member.GetId(), failure.LeaderID) {
+				c.pollLeader(ctx, nil, minPollInterval)
+			}
+		}
+		// A first redirect is followed at once; a second in a row means that an election is running.
+		if isRedirected = !isRedirected && failure.LeaderID != 0; isRedirected {
+			continue
+		}
+		if err := retries.waitForRetry(ctx, failure); err != nil {
+			return result, err
+		}
+	}
+}
+
+func (c *Client) suspectNodeUnlessFollower(target *node, failure *apierror.Error) {
+	if failure.Code != apierror.NotLeader {
+		c.suspectNode(target)
+	}
+}
+
+// redirectLeader replaces the guess with nextID, unless another call already replaced
+// failedID. It returns false if nextID is a node that the membership lacks.
+func (c *Client) redirectLeader(failedID, nextID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.leader.nodeID == failedID || c.findNode(c.leader.nodeID) == nil {
+		c.leader.nodeID = nextID
+	}
+	return nextID == 0 || c.findNode(nextID) != nil
+}
+
+// watchLeader returns the reason to abandon the call to target.
+func (c *Client) watchLeader(ctx context.Context, target *node) error {
+	start := time.Now().Add(-minPollInterval)
+	for {
+		guess, _ := c.getLeaderGuess()
+		isConfirmed := guess.confirmedAt.After(start)
+		if isConfirmed && guess.confirmedID != target.member.GetId() {
+			return errLeaderChanged
+		}
+		if hasOutageTimedOut(ctx, start) && hasOutageTimedOut(ctx, guess.confirmedAt) {
+			return apierror.New(apierror.Unavailable, "storage is unavailable: no node reports a leader")
+		}
+		interval := min(max(time.Since(start)/10, minPollInterval), maxPollInterval)
+		c.pollLeader(ctx, target, interval)
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-guess.changed:
+		case <-time.After(interval):
+		}
+	}
+}
+
+// pollLeader asks a random node for its status in the background, at most once per interval.
+// It avoids the excluded node unless that is the only one.
+func (c *Client) pollLeader(ctx context.Context, excluded *node, interval time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.leader.polledAt) < interval {
+		return
+	}
+	c.leader.polledAt = time.Now()
+	target := c.nodes[rand.IntN(len(c.nodes))]
+	for target == excluded && len(c.nodes) > 1 {
+		target = c.nodes[rand.IntN(len(c.nodes))]
+	}
+	go func() {
+		// Cancelling the poll with its call would close a pooled connection.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
+		defer cancel()
+		_, _ = c.getNodeStatus(ctx, target.api) // The next poll asks another node.
+	}()
+}
