@@ -1,0 +1,247 @@
+// Package cache keeps verified chunks and manifests on an executor's disk (I2).
+//
+// The directory has a file "state", and for each workspace a subdirectory with the files
+// "index" and "manifests" and a few segments. Nothing is synced on the mount path:
+// everything can be fetched again, and is checked before it is trusted.
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+)
+
+// Runs must not read the cache, which holds other workspaces too.
+const (
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// Config configures a Cache.
+type Config struct {
+	Directory string
+	// SizeLimit bounds the bytes in Directory. The default is half of its file system.
+	SizeLimit int64
+}
+
+// Cache is a bounded set of workspaces, evicted whole in least recently used order.
+type Cache struct {
+	config   Config
+	epoch    uint64
+	bootID   string
+	stateLog recordLog
+	// used counts the bytes on disk, and reserved those that Writers are about to add.
+	used, reserved atomic.Int64
+	// spaceMutex serializes reservations.
+	spaceMutex sync.Mutex
+	onRetired  atomic.Pointer[func(SegmentID)]
+	// changed is signalled when a workspace becomes complete or is evicted.
+	changed chan struct{}
+
+	// mutex may be taken with a workspace's locks held, never the other way around.
+	mutex              sync.Mutex
+	slots              map[id.Workspace]*slot
+	holders            map[id.Mount]holder
+	rewrittenStateSize int64
+}
+
+// slot is what stays in memory of a workspace that is not loaded.
+type slot struct {
+	cache *Cache
+	id    id.Workspace
+	usage atomic.Int64
+	// loadMutex is held while the workspace is loaded, maintained, unloaded or evicted.
+	loadMutex sync.Mutex
+	// loaded changes only with both loadMutex and the cache's mutex held, and becomes nil only without references.
+	loaded *Workspace
+
+	// The rest is guarded by the cache's mutex.
+	referenceCount int
+	usedTime       time.Time
+	generation     manifest.Generation
+	complete       bool
+	dirty          bool // The state log lacks the last three fields.
+}
+
+func (s *slot) addUsage(byteCount int64) {
+	s.usage.Add(byteCount)
+	s.cache.used.Add(byteCount)
+}
+
+func makeDirectory(path string) error {
+	return errors.Join(os.MkdirAll(path, directoryMode), os.Chmod(path, directoryMode))
+}
+
+// Open opens or creates a cache. It reads no workspace's files.
+func Open(config Config) (*Cache, error) {
+	if err := makeDirectory(config.Directory); err != nil {
+		return nil, err
+	}
+	if config.SizeLimit <= 0 {
+		var status unix.Statfs_t
+		if err := unix.Statfs(config.Directory, &status); err != nil {
+			return nil, fmt.Errorf("get the size of the file system of %q: %w", config.Directory, err)
+		}
+		config.SizeLimit = int64(status.Blocks) * status.Bsize / 2
+	}
+	c := &Cache{config: config, slots: make(map[id.Workspace]*slot), holders: make(map[id.Mount]holder), changed: make(chan struct{}, 1)}
+	c.stateLog = recordLog{path: filepath.Join(config.Directory, "state"), addUsage: func(byteCount int64) { c.used.Add(byteCount) }}
+	entries, err := os.ReadDir(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if workspaceID, err := id.Parse[id.Workspace](entry.Name()); err == nil && entry.IsDir() {
+			files, _ := os.ReadDir(c.getDirectory(workspaceID)) // Loading the workspace reports the error.
+			for _, file := range files {
+				c.getSlot(workspaceID).addUsage(makeStamp(file.Info()).size)
+			}
+		}
+	}
+	if err := c.loadState(); err != nil {
+		return nil, err
+	}
+	// The new header is not closed, so from here on a crash changes the epoch.
+	if err := c.stateLog.rewrite(c.encodeState); err != nil {
+		c.stateLog.append(c.encodeHeader(false)) // A full disk must not keep the executor from recovering its mounts.
+	}
+	limitBytes.Set(float64(config.SizeLimit))
+	return c, nil
+}
+
+// Close records a clean shutdown. Pins with a holder stay. Nothing may use the cache afterwards.
+func (c *Cache) Close() error {
+	var err error
+	for _, s := range c.listSlots() {
+		s.loadMutex.Lock()
+		if s.loaded != nil {
+			err = errors.Join(err, s.loaded.flush())
+			s.loaded.closeFiles()
+		}
+		s.loadMutex.Unlock()
+	}
+	c.flushSummaries()
+	c.stateLog.append(c.encodeHeader(true))
+	return err
+}
+
+func (c *Cache) getDirectory(workspaceID id.Workspace) string {
+	return filepath.Join(c.config.Directory, workspaceID.String())
+}
+
+// getSlot creates the slot if necessary. The caller holds the mutex.
+func (c *Cache) getSlot(workspaceID id.Workspace) *slot {
+	if c.slots[workspaceID] == nil {
+		c.slots[workspaceID] = &slot{cache: c, id: workspaceID, usedTime: time.Unix(0, 0)}
+	}
+	return c.slots[workspaceID]
+}
+
+// Acquire loads a workspace, which is empty if it was not cached. The caller releases it.
+func (c *Cache) Acquire(workspaceID id.Workspace) (*Workspace, error) {
+	c.mutex.Lock()
+	s := c.getSlot(workspaceID)
+	s.referenceCount++
+	w := s.loaded
+	c.mutex.Unlock()
+	if w != nil {
+		return w, nil
+	}
+	s.loadMutex.Lock()
+	defer s.loadMutex.Unlock()
+	if s.loaded == nil {
+		w, err := loadWorkspace(c, s)
+		if err != nil {
+			c.releaseSlot(s)
+			return nil, err
+		}
+		c.mutex.Lock()
+		s.loaded = w
+		c.mutex.Unlock()
+	}
+	return s.loaded, nil
+}
+
+// HasWorkspace reports whether anything of a workspace is cached.
+func (c *Cache) HasWorkspace(workspaceID id.Workspace) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.slots[workspaceID] != nil
+}
+
+func (c *Cache) releaseSlot(s *slot) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.referenceCount--
+	s.usedTime, s.dirty = time.Now(), true
+}
+
+// Summary describes a cached workspace.
+type Summary struct {
+	WorkspaceID id.Workspace
+	// Generation is the newest one that was complete. Complete is false if chunks of it were lost since.
+	Generation manifest.Generation
+	Complete   bool
+}
+
+// ListWorkspaces describes the workspaces that have had a complete generation.
+func (c *Cache) ListWorkspaces() []Summary {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	summaries := make([]Summary, 0, len(c.slots))
+	for _, s := range c.slots {
+		if s.generation != 0 {
+			summaries = append(summaries, Summary{WorkspaceID: s.id, Generation: s.generation, Complete: s.complete})
+		}
+	}
+	return summaries
+}
+
+// Changed receives after a workspace enters or leaves ListWorkspaces, or gains or loses completeness.
+func (c *Cache) Changed() <-chan struct{} { return c.changed }
+
+func (c *Cache) setSummary(s *slot, generation manifest.Generation, complete bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.complete != complete {
+		select {
+		case c.changed <- struct{}{}:
+		default:
+		}
+	}
+	s.generation, s.complete, s.dirty = generation, complete, true
+}
+
+// OnSegmentRetired sets the function that is told when new pins can no longer have a
+// segment. It may be told more than once, and must not wait for a call into the cache.
+func (c *Cache) OnSegmentRetired(notify func(SegmentID)) { c.onRetired.Store(&notify) }
+
+func (c *Cache) notifyRetired(segmentID SegmentID) {
+	if notify := c.onRetired.Load(); notify != nil {
+		(*notify)(segmentID)
+	}
+}
+
+// removeFiles deletes the files of a workspace's directory that keep does not accept.
+func (c *Cache) removeFiles(directory string, keep func(name string) bool) {
+	entries, _ := os.ReadDir(directory) // A directory that is gone has nothing to delete.
+	for _, entry := range entries {
+		if keep(entry.Name()) {
+			continue
+		}
+		if segmentID, err := id.Parse[SegmentID](strings.TrimSuffix(entry.Name(), segmentSuffix)); err == nil {
+			c.notifyRetired(segmentID)
+		}
+		_ = os.RemoveAll(filepath.Join(directory, entry.Name()))
+	}
+}

@@ -1,0 +1,142 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	usedBytes       = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_bytes", Help: "Bytes in the cache directory."})
+	limitBytes      = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_limit_bytes", Help: "The limit of snapws_cache_bytes."})
+	workspaceCount  = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_workspaces", Help: "Workspaces in the cache."})
+	evictedBytes    = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_evicted_bytes_total", Help: "Bytes of evicted workspaces."})
+	copiedBytes     = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_copied_bytes_total", Help: "Bytes copied out of sparse or damaged segments."})
+	verifiedBytes   = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_verified_bytes_total", Help: "Bytes of segments that were hashed again."})
+	damagedSegments = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_damaged_segments_total", Help: "Segments that were found changed or deleted."})
+)
+
+const (
+	maintenanceInterval = time.Second
+	// Workspaces without references stay loaded within activeMemoryLimit, and within
+	// idleMemoryLimit once the whole cache has not been used for idleTimeout.
+	activeMemoryLimit = 256 << 20
+	idleMemoryLimit   = 32 << 20
+	idleTimeout       = 15 * time.Second
+	// The estimated heap bytes of the parts of a loaded workspace.
+	bytesPerWorkspace = 64 << 10
+	bytesPerEntry     = 200
+	bytesPerChunk     = 140
+	bytesPerChange    = 1 << 10
+	// minLogGarbage is the least growth that makes a log worth rewriting.
+	minLogGarbage = 64 << 10
+)
+
+// Run compacts, evicts and unloads in the background until ctx ends.
+func (c *Cache) Run(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for wasIdle := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			idle := c.maintain(now)
+			if idle && !wasIdle {
+				debug.FreeOSMemory()
+			}
+			wasIdle = idle
+		}
+	}
+}
+
+// maintain does one round of background work, and reports whether the cache is idle.
+func (c *Cache) maintain(now time.Time) bool {
+	c.Evict(c.getExcess(0))
+	slots := c.listSlots()
+	c.mutex.Lock()
+	idle := len(slots) == 0 || now.Sub(slots[0].usedTime) > idleTimeout
+	c.mutex.Unlock()
+	memoryBudget := int64(activeMemoryLimit)
+	if idle {
+		memoryBudget = idleMemoryLimit
+	}
+	var err error
+	for _, s := range slots {
+		err = errors.Join(err, c.maintainSlot(s, now, &memoryBudget))
+	}
+	c.flushSummaries()
+	if size, stale := c.stateLog.getStatus(); stale || size > 2*c.rewrittenStateSize+minLogGarbage {
+		err = errors.Join(err, c.stateLog.rewrite(c.encodeState))
+	}
+	if err != nil {
+		slog.Warn("cache maintenance failed", "error", err)
+	}
+	usedBytes.Set(float64(c.used.Load()))
+	workspaceCount.Set(float64(len(slots)))
+	return idle
+}
+
+// maintainSlot maintains a loaded workspace, and unloads it if it is unused and exceeds memoryBudget.
+func (c *Cache) maintainSlot(s *slot, now time.Time, memoryBudget *int64) error {
+	if !s.loadMutex.TryLock() {
+		return nil
+	}
+	defer s.loadMutex.Unlock()
+	w := s.loaded
+	if w == nil {
+		return nil
+	}
+	err := w.maintain(now)
+	if memory := w.estimateMemory(); memory <= *memoryBudget {
+		*memoryBudget -= memory
+	} else if _, unused := c.detachUnused(s); unused {
+		err = errors.Join(err, w.flush())
+		w.closeFiles()
+	}
+	return err
+}
+
+func (w *Workspace) estimateMemory() int64 {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return bytesPerWorkspace + int64(w.trees[w.latest].Len()*bytesPerEntry+len(w.index)*bytesPerChunk) + w.changeWeight.Load()*bytesPerChange
+}
+
+func (w *Workspace) maintain(now time.Time) error {
+	var err error
+	chunkCount := 0
+	for _, segment := range w.listCurrentSegments() {
+		segment.mutex.Lock()
+		quiet := now.Sub(segment.appendTime) > idleTimeout
+		segment.mutex.Unlock()
+		if quiet {
+			err = errors.Join(err, segment.publish())
+		}
+		if segment.scrub(now) {
+			w.CheckSegments()
+		}
+	}
+	w.compact(now)
+	w.flushIndex()
+	w.FlushManifests()
+
+	for _, segment := range w.listSegments() {
+		chunkCount += len(segment.getExtents())
+	}
+	if size, stale := w.indexLog.getStatus(); stale || size > 2*int64(chunkCount)*indexBytesPerChunk+minLogGarbage {
+		err = errors.Join(err, w.indexLog.rewrite(w.encodeIndex))
+	}
+	w.mutex.RLock()
+	pruneWeight := max(minPruneWeight, w.trees[w.latest].Len()/8)
+	w.mutex.RUnlock()
+	if _, stale := w.manifestLog.getStatus(); stale || w.changeWeight.Load() > int64(pruneWeight) {
+		err = errors.Join(err, w.manifestLog.rewrite(w.pruneManifests))
+	}
+	return err
+}

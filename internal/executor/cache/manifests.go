@@ -1,0 +1,164 @@
+package cache
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	manifestPageLength = 2048
+	// minPruneWeight is how many changes a workspace accumulates before its old trees are dropped.
+	minPruneWeight = 2048
+)
+
+// treeChange is one step of the manifest log.
+type treeChange struct {
+	generation, parentGeneration manifest.Generation
+	tree, parent                 manifest.Tree
+}
+
+// encode appends the step's records to data, and returns the number of changed entries.
+func (c treeChange) encode(data []byte) ([]byte, int) {
+	record := &pb.CacheManifestRecord{Generation: uint64(c.generation), ParentGeneration: uint64(c.parentGeneration)}
+	changeCount := 0
+	for _, entry := range manifest.Diff(c.parent, c.tree) {
+		if changeCount++; len(record.Entries) == manifestPageLength {
+			data, record.Entries = appendRecord(data, record), record.Entries[:0]
+		}
+		record.Entries = append(record.Entries, entry.ToProto())
+	}
+	digest := c.tree.Digest()
+	record.Digest = digest[:]
+	return appendRecord(data, record), changeCount
+}
+
+// GetTree returns the cached manifest of a generation. The caller checks its digest.
+func (w *Workspace) GetTree(generation manifest.Generation) (manifest.Tree, bool) {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	tree, found := w.trees[generation]
+	return tree, found
+}
+
+// GetNearestTree returns the cached manifest that is closest to generation, or generation 0 if there is none.
+func (w *Workspace) GetNearestTree(generation manifest.Generation) (manifest.Generation, manifest.Tree) {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	nearest := w.findNearest(generation)
+	return nearest, w.trees[nearest]
+}
+
+func (w *Workspace) findNearest(generation manifest.Generation) manifest.Generation {
+	nearest := w.latest
+	if generation >= nearest {
+		return nearest
+	}
+	for candidate := range w.trees {
+		if max(candidate, generation)-min(candidate, generation) < max(nearest, generation)-min(nearest, generation) {
+			nearest = candidate
+		}
+	}
+	return nearest
+}
+
+// PutTree caches a manifest that the caller has checked against its digest.
+func (w *Workspace) PutTree(generation manifest.Generation, tree manifest.Tree) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.putTree(generation, tree)
+}
+
+func (w *Workspace) putTree(generation manifest.Generation, tree manifest.Tree) {
+	if known, found := w.trees[generation]; found && known.Digest() == tree.Digest() {
+		return
+	}
+	parent := w.findNearest(generation)
+	w.unlogged = append(w.unlogged, treeChange{generation: generation, tree: tree, parentGeneration: parent, parent: w.trees[parent]})
+	w.trees[generation], w.latest = tree, max(w.latest, generation)
+}
+
+// FlushManifests writes the manifests that PutTree added. It does not sync them.
+func (w *Workspace) FlushManifests() {
+	w.flushMutex.Lock()
+	defer w.flushMutex.Unlock()
+	w.mutex.Lock()
+	changes := w.unlogged
+	w.unlogged = nil
+	w.mutex.Unlock()
+	for _, change := range changes {
+		data, changeCount := change.encode(nil)
+		w.manifestLog.append(data)
+		if change.parentGeneration != 0 {
+			w.changeWeight.Add(int64(changeCount) + 1)
+		}
+	}
+}
+
+// pruneManifests drops all manifests but the newest and the held ones, and returns the records of those.
+func (w *Workspace) pruneManifests() []byte {
+	w.flushMutex.Lock()
+	w.mutex.Lock()
+	kept := w.getLiveTrees()
+	w.trees, w.unlogged = maps.Clone(kept), nil
+	w.changeWeight.Store(0)
+	w.mutex.Unlock()
+	w.flushMutex.Unlock()
+
+	var data []byte
+	var change treeChange
+	for _, generation := range slices.Sorted(maps.Keys(kept)) {
+		change = treeChange{generation: generation, tree: kept[generation], parentGeneration: change.generation, parent: change.tree}
+		data, _ = change.encode(data)
+	}
+	return data
+}
+
+// getLiveTrees returns the newest manifest and those of pins. The caller holds the mutex.
+func (w *Workspace) getLiveTrees() map[manifest.Generation]manifest.Tree {
+	live := make(map[manifest.Generation]manifest.Tree)
+	for generation, tree := range w.trees {
+		if generation == w.latest || w.pinCounts[generation] > 0 {
+			live[generation] = tree
+		}
+	}
+	return live
+}
+
+// loadManifests replays the manifest log. It skips a manifest whose parent is missing or whose digest is wrong.
+func (w *Workspace) loadManifests() {
+	var changes []manifest.Entry
+	w.manifestLog.replay(func(payload []byte) error {
+		var record pb.CacheManifestRecord
+		if err := proto.Unmarshal(payload, &record); err != nil {
+			return err
+		}
+		for _, message := range record.GetEntries() {
+			entry, err := manifest.FromProto(message)
+			if err != nil {
+				return err
+			}
+			changes = append(changes, entry)
+		}
+		if len(record.GetDigest()) == 0 {
+			return nil
+		}
+		generation, parent := manifest.Generation(record.GetGeneration()), manifest.Generation(record.GetParentGeneration())
+		tree := w.trees[parent].Apply(changes)
+		if digest := tree.Digest(); generation != 0 && bytes.Equal(digest[:], record.GetDigest()) {
+			w.trees[generation], w.latest = tree, max(w.latest, generation)
+		}
+		if parent != 0 {
+			w.changeWeight.Add(int64(len(changes)) + 1)
+		}
+		changes = nil
+		return nil
+	})
+	// Pages without a last one would be joined to the next manifest that is appended.
+	w.manifestLog.stale = w.manifestLog.stale || changes != nil
+}

@@ -1,0 +1,221 @@
+package cache
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// The errors of Pin.CheckIntegrity.
+var (
+	// ErrDamaged means that a mount may have read wrong bytes.
+	ErrDamaged = errors.New("a cache segment under the mount is damaged")
+	// ErrUnverifiable means that a mount reads a file that only the kernel can still reach.
+	ErrUnverifiable = errors.New("a cache segment under the mount was removed while the executor was down")
+)
+
+// Pin keeps one generation's manifest and chunks in the cache. A pin with a holder
+// outlives the process, until it is recovered and released or found unrecovered.
+type Pin struct {
+	holder      id.Mount
+	workspaceID id.Workspace
+	generation  manifest.Generation
+	tree        manifest.Tree
+	workspace   *Workspace
+	releaseOnce sync.Once
+
+	// The rest is guarded by the workspace's mutex.
+	index    index
+	segments []*Segment // The segments that were current at Attach.
+	// inherited are the segments of an earlier process's pin, and lostIDs those that could not be opened.
+	inherited []*Segment
+	lostIDs   []SegmentID
+	// damagedEarlier is set if that process had found one of them damaged.
+	damagedEarlier *Segment
+}
+
+// Pin pins a manifest that the caller has checked. holder is zero for a pin that ends with the process.
+func (w *Workspace) Pin(holder id.Mount, generation manifest.Generation, tree manifest.Tree) *Pin {
+	w.Retain()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.putTree(generation, tree)
+	w.pinCounts[generation]++
+	return &Pin{holder: holder, workspaceID: w.ID(), generation: generation, tree: tree, workspace: w}
+}
+
+// adopt binds a pin of an earlier process to its workspace, which is being loaded.
+func (p *Pin) adopt(w *Workspace) {
+	p.workspace = w
+	w.pinCounts[p.generation]++
+	for _, segment := range w.listSegments() {
+		if position := slices.Index(p.lostIDs, segment.id); position >= 0 {
+			p.lostIDs, p.inherited = slices.Delete(p.lostIDs, position, position+1), append(p.inherited, segment)
+			if segment.pinCount++; segment.state == stateDamaged {
+				p.damagedEarlier = segment
+			}
+		}
+	}
+}
+
+// Attach holds the current segments, if they have all chunks of the tree, and reports whether it did.
+func (p *Pin) Attach() bool {
+	w := p.workspace
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.markComplete(p.generation, p.tree) {
+		return false
+	}
+	p.index, p.segments = w.index, w.segments
+	for _, segment := range p.segments {
+		segment.pinCount++
+	}
+	return true
+}
+
+// Persist publishes the pin's segments and records it under its holder, in place of
+// the pin that an earlier process left. Nothing is synced.
+func (p *Pin) Persist() error {
+	w := p.workspace
+	if p.segments == nil { // Without Attach, a download may still be filling unnamed segments.
+		w.FlushManifests()
+	} else if err := w.flush(); err != nil {
+		return err
+	}
+	if p.holder.IsZero() {
+		return nil
+	}
+	earlier := w.cache.takeInherited(p.holder, p.workspaceID)
+	w.mutex.Lock()
+	if earlier != nil {
+		p.inherited, p.lostIDs, p.damagedEarlier = earlier.inherited, earlier.lostIDs, earlier.damagedEarlier
+		earlier.inherited = nil
+	}
+	record := p.toProto()
+	w.mutex.Unlock()
+	w.cache.putHolder(p, record)
+	if earlier != nil {
+		earlier.Release()
+	}
+	return nil
+}
+
+func (p *Pin) toProto() *pb.CacheHolder {
+	record := &pb.CacheHolder{Id: p.holder.Bytes(), WorkspaceId: p.workspaceID.Bytes(), Generation: uint64(p.generation)}
+	for _, segment := range p.listSegments() {
+		record.SegmentIds = append(record.SegmentIds, segment.id.Bytes())
+	}
+	for _, segmentID := range p.lostIDs {
+		record.SegmentIds = append(record.SegmentIds, segmentID.Bytes())
+	}
+	return record
+}
+
+// listSegments returns the distinct segments that the pin's mount may read.
+func (p *Pin) listSegments() []*Segment {
+	segments := slices.Clip(p.segments)
+	for _, segment := range p.inherited {
+		if !slices.Contains(segments, segment) {
+			segments = append(segments, segment)
+		}
+	}
+	return segments
+}
+
+// MarkRemounted records that no kernel mount of an earlier process survives, so that what
+// a power loss did to its segments is not reported. Damage that was known before still is.
+func (p *Pin) MarkRemounted() {
+	w := p.workspace
+	w.mutex.Lock()
+	p.inherited = slices.DeleteFunc(p.inherited, func(segment *Segment) bool {
+		if segment != p.damagedEarlier {
+			segment.pinCount--
+		}
+		return segment != p.damagedEarlier
+	})
+	p.lostIDs = nil
+	record := p.toProto()
+	w.mutex.Unlock()
+	w.cache.putHolder(p, record)
+	w.removeUnpinned()
+}
+
+// WorkspaceID returns the pinned workspace.
+func (p *Pin) WorkspaceID() id.Workspace { return p.workspaceID }
+
+// Generation returns the pinned generation.
+func (p *Pin) Generation() manifest.Generation { return p.generation }
+
+// Tree returns the pinned manifest.
+func (p *Pin) Tree() manifest.Tree { return p.tree }
+
+func (p *Pin) findChunk(hash chunk.Hash) (indexEntry, bool) {
+	p.workspace.mutex.RLock()
+	defer p.workspace.mutex.RUnlock()
+	entry, found := p.index[hash]
+	return entry, found && slices.Contains(p.segments, entry.segment)
+}
+
+// LocateChunk finds a chunk in the attached segments. After Attach it finds every chunk of the tree.
+func (p *Pin) LocateChunk(hash chunk.Hash) (Location, bool) {
+	entry, found := p.findChunk(hash)
+	return Location{Segment: entry.segment, Offset: int64(entry.block) * BlockSize}, found
+}
+
+// HasSegment reports whether a segment is attached, and so was intact when the pin was made.
+func (p *Pin) HasSegment(segmentID SegmentID) bool {
+	return slices.ContainsFunc(p.segments, func(segment *Segment) bool { return segment.id == segmentID })
+}
+
+// ReadCachedChunk returns a verified chunk from the attached or the current segments, or ErrMissing.
+func (p *Pin) ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
+	if entry, found := p.findChunk(hash); found {
+		if data, err := entry.segment.read(extent{hash: hash, block: entry.block, size: entry.size}, buffer); err == nil {
+			return data, nil
+		}
+	}
+	return p.workspace.ReadChunk(hash, buffer)
+}
+
+// CheckIntegrity returns ErrDamaged or ErrUnverifiable unless all segments under the pin
+// are intact. It costs one fstat per unchanged segment.
+func (p *Pin) CheckIntegrity() error {
+	w := p.workspace
+	w.mutex.RLock()
+	segments, lostIDs := p.listSegments(), p.lostIDs
+	w.mutex.RUnlock()
+	for _, segment := range segments {
+		if !segment.check() {
+			w.flushIndex()
+			return fmt.Errorf("%w: %q", ErrDamaged, segment.path)
+		}
+	}
+	if len(lostIDs) > 0 {
+		return fmt.Errorf("%w: %q", ErrUnverifiable, getSegmentPath(w.directory, lostIDs[0]))
+	}
+	return nil
+}
+
+// Release ends the pin. Further calls do nothing.
+func (p *Pin) Release() {
+	p.releaseOnce.Do(func() {
+		w := p.workspace
+		w.cache.removeHolder(p)
+		w.mutex.Lock()
+		for _, segment := range slices.Concat(p.segments, p.inherited) {
+			segment.pinCount--
+		}
+		if w.pinCounts[p.generation]--; w.pinCounts[p.generation] == 0 {
+			delete(w.pinCounts, p.generation)
+		}
+		w.mutex.Unlock()
+		w.removeUnpinned()
+		w.Release()
+	})
+}

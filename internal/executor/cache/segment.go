@@ -1,0 +1,325 @@
+package cache
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// BlockSize is the alignment of chunks in a segment.
+const BlockSize = 4096
+
+const (
+	segmentSuffix  = ".segment"
+	maxSegmentSize = 1 << 30
+	// scrubDelay is how long after an append a published segment is hashed again.
+	scrubDelay = time.Minute
+)
+
+// SegmentID names a segment. It is never reused.
+type SegmentID = id.ID[Segment]
+
+// Location is where a chunk's bytes are.
+type Location struct {
+	Segment *Segment
+	// Offset is a multiple of BlockSize.
+	Offset int64
+}
+
+type segmentState = pb.CacheSegmentState
+
+const (
+	stateCurrent = pb.CacheSegmentState_CACHE_SEGMENT_STATE_CURRENT
+	stateRetired = pb.CacheSegmentState_CACHE_SEGMENT_STATE_RETIRED
+	stateDamaged = pb.CacheSegmentState_CACHE_SEGMENT_STATE_DAMAGED
+)
+
+// extent is one chunk of a segment.
+type extent struct {
+	hash        chunk.Hash
+	block, size uint32
+}
+
+func (e extent) getOffset() int64 { return int64(e.block) * BlockSize }
+
+func alignSize(size int) int64 { return (int64(size) + BlockSize - 1) &^ (BlockSize - 1) }
+
+// Segment is an append-only file of uncompressed chunks, each padded to BlockSize.
+// Written bytes never change, so the kernel can serve mounts from it.
+//
+// A change by anyone else shows in the file's stamp, and makes the segment suspect until
+// all of its chunks are hashed again. An append also changes the stamp, and would hide a
+// simultaneous change. So a bulk download fills a file that has no name yet, and an
+// append to a published file checks the stamp first and schedules a scrub.
+type Segment struct {
+	id   SegmentID
+	path string
+	file *os.File
+	// tail marks a segment that collects small fetches.
+	tail bool
+
+	// verifyMutex makes concurrent checks share one verification.
+	verifyMutex sync.Mutex
+
+	mutex       sync.Mutex
+	extents     []extent
+	size        int64
+	state       segmentState
+	published   bool
+	sealed      bool
+	stamp       stamp
+	changeCount int // Changes that no verification has cleared.
+	appendTime  time.Time
+	scrubTime   time.Time
+	loggedCount int
+	dirty       bool // The index file lacks something.
+
+	pinCount int // Guarded by the workspace's mutex.
+}
+
+// ID returns the segment's identifier.
+func (s *Segment) ID() SegmentID { return s.id }
+
+// Path returns the name of the file.
+func (s *Segment) Path() string { return s.path }
+
+// File returns the open file. It is valid while a view has the segment, and must not be closed or written.
+func (s *Segment) File() *os.File { return s.file }
+
+// Size returns the current length of the file. It can grow.
+func (s *Segment) Size() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.size
+}
+
+func getSegmentPath(directory string, segmentID SegmentID) string {
+	return filepath.Join(directory, segmentID.String()+segmentSuffix)
+}
+
+func createSegment(directory string, tail bool) (*Segment, error) {
+	s := &Segment{id: id.New[SegmentID](), tail: tail}
+	s.path = getSegmentPath(directory, s.id)
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	var err error
+	s.file, err = os.OpenFile(directory, os.O_RDWR|unix.O_TMPFILE, fileMode)
+	if errors.Is(err, unix.EOPNOTSUPP) { // As on overlayfs before Linux 6.10.
+		s.file, err = os.OpenFile(s.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
+		s.published, s.changeCount = true, 1
+	}
+	return s, err
+}
+
+func (s *Segment) getDescriptorPath() string {
+	return "/proc/self/fd/" + strconv.Itoa(int(s.file.Fd()))
+}
+
+// publish gives the file its name.
+func (s *Segment) publish() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.published || s.state != stateCurrent {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(s.path), directoryMode); err != nil {
+		return err
+	}
+	before := s.takeStamp()
+	if err := unix.Linkat(unix.AT_FDCWD, s.getDescriptorPath(), unix.AT_FDCWD, s.path, unix.AT_SYMLINK_FOLLOW); err != nil {
+		return &os.PathError{Op: "link", Path: s.path, Err: err}
+	}
+	s.published, s.stamp = true, makeStamp(s.file.Stat())
+	if s.stamp.modifiedNanos != before.modifiedNanos {
+		s.changeCount++
+	}
+	return nil
+}
+
+// takeStamp first moves the modification time into the past. Otherwise a write within
+// the same tick of the kernel's coarse clock would leave the stamp as it is.
+func (s *Segment) takeStamp() stamp {
+	past := unix.Timeval{Sec: 1}
+	_ = unix.Futimes(int(s.file.Fd()), []unix.Timeval{past, past}) // Without it the stamp is only less precise.
+	s.dirty = true
+	return makeStamp(s.file.Stat())
+}
+
+// detectChange compares the stamp. The caller holds the mutex.
+func (s *Segment) detectChange() {
+	if s.published && makeStamp(s.file.Stat()) != s.stamp {
+		s.changeCount++
+		s.stamp = s.takeStamp()
+	}
+}
+
+var (
+	errSegmentClosed = errors.New("segment takes no more chunks")
+	zeroBlock        [BlockSize]byte
+)
+
+// append writes a chunk, unless the segment is sealed or would exceed sizeLimit.
+func (s *Segment) append(hash chunk.Hash, data []byte, sizeLimit int64) (extent, error) {
+	size := alignSize(len(data))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.detectChange()
+	// Writing past the end of a truncated file would turn its read errors into zeros.
+	truncated := s.published && s.stamp.size < s.size
+	if s.sealed || truncated || s.size > 0 && s.size+size > sizeLimit {
+		return extent{}, errSegmentClosed
+	}
+	written, err := unix.Pwritev(int(s.file.Fd()), [][]byte{data, zeroBlock[:size-int64(len(data))]}, s.size)
+	if s.appendTime = time.Now(); s.published {
+		s.stamp = s.takeStamp()
+		if s.scrubTime.IsZero() {
+			s.scrubTime = s.appendTime.Add(scrubDelay)
+		}
+	}
+	if err == nil && int64(written) < size {
+		err = unix.ENOSPC // The only cause of a short write to a regular file.
+	}
+	if err != nil {
+		return extent{}, &os.PathError{Op: "write", Path: s.path, Err: err}
+	}
+	added := extent{hash: hash, block: uint32(s.size / BlockSize), size: uint32(len(data))}
+	s.extents, s.size, s.dirty = append(s.extents, added), s.size+size, true
+	return added, nil
+}
+
+// read returns a verified chunk. A failure makes the segment suspect.
+func (s *Segment) read(e extent, buffer []byte) ([]byte, error) {
+	data := slices.Grow(buffer[:0], int(e.size))[:e.size]
+	_, err := s.file.ReadAt(data, e.getOffset())
+	if err == nil {
+		err = chunk.Verify(e.hash, data)
+	}
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.changeCount++
+		return nil, err
+	}
+	return data, nil
+}
+
+func (s *Segment) getExtents() []extent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.extents
+}
+
+func (s *Segment) getState() segmentState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.state
+}
+
+// seal stops appends, and advances the state if state is later.
+func (s *Segment) seal(state segmentState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sealed, s.dirty, s.state = true, s.dirty || state > s.state, max(state, s.state)
+}
+
+// isLinked reports whether the path still names the open file, or will once it is published.
+func (s *Segment) isLinked() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.published || makeStamp(os.Lstat(s.path)).inode == s.stamp.inode
+}
+
+// check reports whether the open file is intact. It costs one fstat unless the file changed.
+func (s *Segment) check() bool {
+	s.verifyMutex.Lock()
+	defer s.verifyMutex.Unlock()
+	const maxAttempts = 4
+	for cleared, attempt := 0, 0; attempt < maxAttempts; attempt++ {
+		s.mutex.Lock()
+		s.changeCount -= cleared
+		s.detectChange()
+		changeCount, damaged := s.changeCount, s.state == stateDamaged
+		s.dirty = s.dirty || cleared > 0
+		s.mutex.Unlock()
+		if damaged || changeCount == 0 {
+			return !damaged
+		}
+		if !s.verify() {
+			break
+		}
+		cleared = changeCount
+	}
+	s.seal(stateDamaged)
+	return false
+}
+
+// scrub hashes the segment if that is due, and reports whether it found damage.
+func (s *Segment) scrub(now time.Time) bool {
+	s.mutex.Lock()
+	due := !s.scrubTime.IsZero() && now.After(s.scrubTime)
+	if due {
+		s.scrubTime = time.Time{}
+	}
+	s.mutex.Unlock()
+	if !due || s.verify() {
+		return false
+	}
+	s.seal(stateDamaged)
+	return true
+}
+
+// verify hashes every chunk, and checks that the file has the last chunk's padding.
+func (s *Segment) verify() bool {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	var failed atomic.Bool
+	for extents := s.getExtents(); len(extents) > 0 && !failed.Load(); {
+		count := 1
+		for count < len(extents) && extents[count].getOffset()+alignSize(int(extents[count].size))-extents[0].getOffset() <= chunk.MaxSize {
+			count++
+		}
+		batch := extents[:count]
+		extents = extents[count:]
+		group.Go(func() error {
+			err := verifyExtents(s.file, batch)
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
+	}
+	return group.Wait() == nil
+}
+
+var bufferPool = sync.Pool{New: func() any { return new([chunk.MaxSize]byte) }}
+
+// verifyExtents checks consecutive extents that span at most chunk.MaxSize with one read.
+func verifyExtents(file io.ReaderAt, extents []extent) error {
+	buffer := bufferPool.Get().(*[chunk.MaxSize]byte)
+	defer bufferPool.Put(buffer)
+	start, last := extents[0].getOffset(), extents[len(extents)-1]
+	data := buffer[:last.getOffset()+alignSize(int(last.size))-start]
+	verifiedBytes.Add(float64(len(data)))
+	if _, err := file.ReadAt(data, start); err != nil {
+		return err
+	}
+	for _, e := range extents {
+		if err := chunk.Verify(e.hash, data[e.getOffset()-start:][:e.size]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

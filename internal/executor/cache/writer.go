@@ -1,0 +1,139 @@
+package cache
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quillfern/snapws/internal/chunk"
+)
+
+const (
+	// minBulkBytes is the size from which a Writer gets segments of its own.
+	minBulkBytes = 4 << 20
+	// The kernel serializes buffered writes to one file, so a large Writer fills one segment per lane.
+	bytesPerLane = 24 << 20
+	maxLaneCount = 8
+	minTailSize  = 64 << 20
+	// indexBytesPerChunk bounds a chunk's share of the index file.
+	indexBytesPerChunk = 40
+)
+
+// Writer adds chunks to a workspace, within space that it has reserved. It is safe for concurrent use.
+type Writer struct {
+	workspace *Workspace
+	// reserved is what remains of the reservation.
+	reserved atomic.Int64
+	lanes    []lane // Empty if the Writer appends to the workspace's tail.
+	nextLane atomic.Uint32
+}
+
+type lane struct {
+	mutex   sync.Mutex
+	segment *Segment
+}
+
+func getDiskCost(size int) int64 { return alignSize(size) + indexBytesPerChunk }
+
+// NewWriter reserves space for refs. It evicts unused workspaces if it must, and otherwise fails with no_space.
+func (w *Workspace) NewWriter(refs []chunk.Ref) (*Writer, error) {
+	var byteCount int64
+	for _, ref := range refs {
+		byteCount += getDiskCost(ref.Size)
+	}
+	if err := w.cache.reserve(byteCount); err != nil {
+		return nil, err
+	}
+	return w.newReservedWriter(byteCount, byteCount >= minBulkBytes), nil
+}
+
+func (w *Workspace) newReservedWriter(byteCount int64, bulk bool) *Writer {
+	writer := &Writer{workspace: w}
+	writer.reserved.Store(byteCount)
+	if bulk {
+		writer.lanes = make([]lane, min(1+int(byteCount/bytesPerLane), maxLaneCount, runtime.GOMAXPROCS(0)))
+	}
+	return writer
+}
+
+// Put stores a chunk that the caller has verified, unless it is cached already.
+func (writer *Writer) Put(hash chunk.Hash, data []byte) error {
+	if writer.workspace.HasChunk(hash) {
+		return nil
+	}
+	return writer.write(hash, data)
+}
+
+func (writer *Writer) write(hash chunk.Hash, data []byte) error {
+	w := writer.workspace
+	for {
+		segment, added, err := writer.appendChunk(hash, data)
+		if err != nil {
+			return err
+		}
+		if w.addToIndex(segment, added) {
+			writer.releaseReservation(getDiskCost(len(data)))
+			return nil
+		}
+	}
+}
+
+func (writer *Writer) releaseReservation(byteCount int64) {
+	remaining := writer.reserved.Add(-byteCount)
+	writer.workspace.cache.reserved.Add(-max(0, min(byteCount, remaining+byteCount)))
+}
+
+func (writer *Writer) appendChunk(hash chunk.Hash, data []byte) (*Segment, extent, error) {
+	w := writer.workspace
+	if len(writer.lanes) == 0 {
+		w.tailMutex.Lock()
+		defer w.tailMutex.Unlock()
+		return w.appendTo(&w.tail, true, hash, data)
+	}
+	selected := writer.lockLane()
+	defer selected.mutex.Unlock()
+	return w.appendTo(&selected.segment, false, hash, data)
+}
+
+// lockLane prefers the first free lane, which keeps neighbouring chunks together.
+func (writer *Writer) lockLane() *lane {
+	for i := range writer.lanes {
+		if writer.lanes[i].mutex.TryLock() {
+			return &writer.lanes[i]
+		}
+	}
+	selected := &writer.lanes[int(writer.nextLane.Add(1))%len(writer.lanes)]
+	selected.mutex.Lock()
+	return selected
+}
+
+// appendTo appends to *target, which it replaces with a new segment when necessary.
+func (w *Workspace) appendTo(target **Segment, tail bool, hash chunk.Hash, data []byte) (*Segment, extent, error) {
+	sizeLimit := int64(maxSegmentSize)
+	if tail {
+		sizeLimit = min(max(minTailSize, w.slot.usage.Load()/8), maxSegmentSize)
+	}
+	for {
+		if *target != nil {
+			added, err := (*target).append(hash, data, sizeLimit)
+			if err == nil {
+				w.slot.addUsage(alignSize(len(data)))
+			}
+			if !errors.Is(err, errSegmentClosed) {
+				return *target, added, err
+			}
+		}
+		segment, err := createSegment(w.directory, tail)
+		if err != nil {
+			return nil, extent{}, err
+		}
+		w.mutex.Lock()
+		*target, w.segments = segment, append(slices.Clip(w.segments), segment)
+		w.mutex.Unlock()
+	}
+}
+
+// Close gives back the unused part of the reservation.
+func (writer *Writer) Close() { writer.releaseReservation(max(0, writer.reserved.Load())) }
