@@ -1,0 +1,189 @@
+// Package reservation makes the writers of a contended path take turns, so that
+// each needs two attempts at most where blind retries need O(writers).
+//
+// Reservations are soft state on the leader and give liveness only: apply judges
+// every commit whatever happens here.
+package reservation
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/id"
+)
+
+const (
+	// Timeout ends a reservation that is not renewed.
+	Timeout = 2 * time.Second
+	// MaxDuration ends a reservation even if it is renewed.
+	MaxDuration = 15 * time.Minute
+	// maxCommitWait is how long one attempt to commit waits for reserved paths before it is answered with busy.
+	maxCommitWait   = time.Second
+	maxReservations = 20_000
+)
+
+var (
+	reservationCount = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_reservations", Help: "Reservations that are held or queued on this node."})
+	timeoutCount     = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_reservation_timeouts_total", Help: "Reservations whose holder stopped renewing them."})
+)
+
+type reservation struct {
+	session string
+	ticket  *ticket
+	// ended is closed when the reservation leaves the queue.
+	ended       chan struct{}
+	callerCount int
+	// timer and limit are set when the reservation is granted.
+	timer    *time.Timer
+	deadline time.Time
+	limit    time.Time
+	// isCommitting suspends the timeout while the holder's commit is in the log.
+	isCommitting bool
+}
+
+// Queue holds the reservations of all workspaces.
+type Queue struct {
+	mutex        sync.Mutex
+	locks        lockTable
+	reservations map[id.Reservation]*reservation
+}
+
+// NewQueue returns an empty queue.
+func NewQueue() *Queue {
+	return &Queue{locks: lockTable{}, reservations: map[id.Reservation]*reservation{}}
+}
+
+// Reserve waits until all paths are reserved for session. For a reservation that is held already, it renews it.
+func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, session string, workspace id.Workspace, paths []string) error {
+	q.mutex.Lock()
+	current := q.reservations[reservationID]
+	if current == nil {
+		if len(q.reservations) >= maxReservations {
+			q.mutex.Unlock()
+			return apierror.New(apierror.Busy, "%d writers are queued already", maxReservations)
+		}
+		current = &reservation{session: session, ended: make(chan struct{})}
+		q.reservations[reservationID] = current
+		reservationCount.Inc()
+		current.ticket = q.locks.enqueue(workspace, paths, func() {
+			current.deadline, current.limit = time.Now().Add(Timeout), time.Now().Add(MaxDuration)
+			current.timer = time.AfterFunc(Timeout, func() { q.expire(reservationID, current) })
+		})
+	} else if current.timer != nil {
+		current.deadline = time.Now().Add(min(Timeout, time.Until(current.limit)))
+	}
+	current.callerCount++
+	q.mutex.Unlock()
+
+	var err error
+	select {
+	case <-current.ticket.granted:
+	case <-current.ended:
+		err = apierror.New(apierror.Busy, "reservation %s left the queue before its turn", reservationID)
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if current.callerCount--; current.timer == nil && current.callerCount == 0 && q.reservations[reservationID] == current {
+		q.remove(reservationID)
+	}
+	return err
+}
+
+func (q *Queue) expire(reservationID id.Reservation, expired *reservation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.reservations[reservationID] != expired || expired.isCommitting {
+		return
+	}
+	if remaining := time.Until(expired.deadline); remaining > 0 {
+		expired.timer.Reset(remaining)
+		return
+	}
+	timeoutCount.Inc()
+	// The executor is probably paused. Each of its queued writers would cost the others one more
+	// timeout, so they leave too, and a live one joins again.
+	for otherID, other := range q.reservations {
+		if other.session == expired.session && other.timer == nil {
+			q.remove(otherID)
+		}
+	}
+	q.remove(reservationID)
+}
+
+// remove requires the mutex.
+func (q *Queue) remove(reservationID id.Reservation) {
+	removed := q.reservations[reservationID]
+	if removed == nil {
+		return
+	}
+	delete(q.reservations, reservationID)
+	reservationCount.Dec()
+	if removed.timer != nil {
+		removed.timer.Stop()
+	}
+	close(removed.ended)
+	q.locks.remove(removed.ticket)
+}
+
+// Release ends a reservation, if it exists.
+func (q *Queue) Release(reservationID id.Reservation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.remove(reservationID)
+}
+
+// Clear ends all reservations, because this node stopped leading.
+func (q *Queue) Clear() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for reservationID := range q.reservations {
+		q.remove(reservationID)
+	}
+}
+
+// AdmitCommit waits until a commit to paths cannot invalidate what a holder has read: it has
+// the reservation, or it has waited for its turn, or isDoomed reports that apply will refuse it.
+// The caller calls finish once the commit is applied, which ends the reservation.
+func (q *Queue) AdmitCommit(ctx context.Context, reservationID id.Reservation, workspace id.Workspace, paths []string, isDoomed func() bool) (finish func(), err error) {
+	q.mutex.Lock()
+	if held := q.reservations[reservationID]; held != nil && held.timer != nil {
+		held.isCommitting = true
+		q.mutex.Unlock()
+		return func() { q.Release(reservationID) }, nil
+	}
+	turn := q.locks.enqueue(workspace, paths, func() {})
+	isGranted := turn.waitingCount == 0
+	q.mutex.Unlock()
+	finish = func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.locks.remove(turn)
+	}
+	if isGranted {
+		return finish, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxCommitWait)
+	defer cancel()
+	for interval := time.Millisecond; !isDoomed(); interval *= 2 {
+		if isGranted {
+			return finish, nil
+		}
+		select {
+		case <-turn.granted:
+			isGranted = true
+		case <-time.After(interval):
+		case <-ctx.Done():
+			finish()
+			return nil, apierror.New(apierror.Busy, "another run has reserved a path of this commit")
+		}
+	}
+	finish()
+	return func() {}, nil
+}
