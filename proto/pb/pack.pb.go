@@ -351,8 +351,10 @@ func (*CheckShardResponse) Descriptor() ([]byte, []int) {
 
 type MaintainStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Packs of this workspace are re-encoded whatever their age. Empty for all workspaces.
-	WorkspaceId   []byte `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Packs of this workspace are re-encoded whatever their age. Empty or zero for all workspaces.
+	WorkspaceId []byte `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Delete unused files and rebuild missing ones, instead of re-encoding.
+	Sweep         bool `protobuf:"varint,2,opt,name=sweep,proto3" json:"sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *MaintainStoreRequest) GetWorkspaceId() []byte {
 		return x.WorkspaceId
 	}
 	return nil
+}
+
+func (x *MaintainStoreRequest) GetSweep() bool {
+	if x != nil {
+		return x.Sweep
+	}
+	return false
 }
 
 type MaintainStoreResponse struct {
@@ -454,9 +463,10 @@ const file_pack_proto_rawDesc = "" +
 	"\x11CheckShardRequest\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x14\n" +
-	"\x12CheckShardResponse\"9\n" +
+	"\x12CheckShardResponse\"O\n" +
 	"\x14MaintainStoreRequest\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\x17\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x14\n" +
+	"\x05sweep\x18\x02 \x01(\bR\x05sweep\"\x17\n" +
 	"\x15MaintainStoreResponse2\xd7\x02\n" +
 	"\vPackService\x12R\n" +
 	"\rResolveChunks\x12\x1f.snapws.v1.ResolveChunksRequest\x1a .snapws.v1.ResolveChunksResponse\x12U\n" +

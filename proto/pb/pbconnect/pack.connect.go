@@ -54,7 +54,7 @@ type PackServiceClient interface {
 	GetStoreStatus(context.Context, *pb.GetStoreStatusRequest) (*pb.GetStoreStatusResponse, error)
 	// Rereads one of this node's shards. A missing or damaged one is an error, and is repaired afterwards.
 	CheckShard(context.Context, *pb.CheckShardRequest) (*pb.CheckShardResponse, error)
-	// Runs this node's share of repair, re-encoding and the sweep, and waits for it.
+	// Runs this node's share of re-encoding or of the sweep, and waits for it.
 	MaintainStore(context.Context, *pb.MaintainStoreRequest) (*pb.MaintainStoreResponse, error)
 }
 
@@ -148,7 +148,7 @@ type PackServiceHandler interface {
 	GetStoreStatus(context.Context, *pb.GetStoreStatusRequest) (*pb.GetStoreStatusResponse, error)
 	// Rereads one of this node's shards. A missing or damaged one is an error, and is repaired afterwards.
 	CheckShard(context.Context, *pb.CheckShardRequest) (*pb.CheckShardResponse, error)
-	// Runs this node's share of repair, re-encoding and the sweep, and waits for it.
+	// Runs this node's share of re-encoding or of the sweep, and waits for it.
 	MaintainStore(context.Context, *pb.MaintainStoreRequest) (*pb.MaintainStoreResponse, error)
 }
 

@@ -1,0 +1,54 @@
+package packstore
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+const (
+	admissionTimeout = 250 * time.Millisecond
+	// maxSmallUploadSize separates the packs of ordinary commits from those of imports.
+	maxSmallUploadSize = 4 << 20
+)
+
+// admission has one limit for each class of request, so that imports and cold mounts never take
+// the slots that a commit needs: small uploads, and index reads by storage nodes.
+// A transfer holds 256 KiB and a resolve about 4 MiB, which makes under 250 MiB in all.
+type admission struct {
+	smallUploads, largeUploads, executorReads, storageReads, resolves requestClass
+}
+
+func newAdmission() admission {
+	newClass := func(name string, limit int64) requestClass {
+		rejectedCount.WithLabelValues(name)
+		return requestClass{name: name, limit: limit, slots: semaphore.NewWeighted(limit)}
+	}
+	return admission{
+		smallUploads: newClass("small_upload", 64), largeUploads: newClass("large_upload", 24),
+		executorReads: newClass("executor_read", 128), storageReads: newClass("storage_read", 128),
+		resolves: newClass("resolve", 32),
+	}
+}
+
+type requestClass struct {
+	name  string
+	limit int64
+	slots *semaphore.Weighted
+}
+
+// admitRequest waits briefly for a slot, and otherwise fails as busy.
+func (c requestClass) admitRequest(ctx context.Context) (release func(), err error) {
+	if !c.slots.TryAcquire(1) {
+		ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+		defer cancel()
+		if c.slots.Acquire(ctx, 1) != nil {
+			rejectedCount.WithLabelValues(c.name).Inc()
+			return nil, apierror.New(apierror.Busy, "%d requests of class %s are in progress", c.limit, c.name)
+		}
+	}
+	return func() { c.slots.Release(1) }, nil
+}

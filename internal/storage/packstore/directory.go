@@ -1,0 +1,270 @@
+package packstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/pack"
+)
+
+const (
+	temporarySuffix = ".tmp"
+	// writebackInterval bounds an upload's dirty pages, which would otherwise delay the log's fsyncs.
+	writebackInterval = 1 << 20
+	// The headroom is the disk space that only the log and the state may use: a twentieth of the disk, within these limits.
+	minHeadroom = 16 << 20
+	maxHeadroom = 2 << 30
+)
+
+// shardDirectory holds one immutable file per shard. A file under its final name is complete and fsynced.
+type shardDirectory struct {
+	fs       vfs.FS
+	path     string
+	onDamage func()
+	// failure ends, with the cause, when an fsync fails: the kernel may then have dropped dirty pages of any file.
+	failure context.Context
+	fail    context.CancelCauseFunc
+	// reservedBytes is the size of the writes in progress.
+	reservedBytes atomic.Int64
+
+	mutex sync.Mutex
+	// isLocked has the shards that are being written or deleted.
+	isLocked  map[pack.ShardID]bool
+	isDamaged map[pack.ShardID]bool
+	// storedClocks has the clock of this boot's latest receipt for a shard, until the upload horizon passes it.
+	storedClocks map[pack.ShardID]int64
+}
+
+func openShardDirectory(fileSystem vfs.FS, path string, onDamage func()) (*shardDirectory, error) {
+	d := &shardDirectory{
+		fs: fileSystem, path: path, onDamage: onDamage,
+		isLocked: map[pack.ShardID]bool{}, isDamaged: map[pack.ShardID]bool{}, storedClocks: map[pack.ShardID]int64{},
+	}
+	d.failure, d.fail = context.WithCancelCause(context.Background())
+	if err := d.fs.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := d.fs.List(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if strings.HasSuffix(name, temporarySuffix) {
+			if err := d.fs.Remove(d.fs.PathJoin(path, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// A killed process may have renamed a file without the directory's fsync.
+	return d, errors.Join(d.syncDirectory(path), d.syncDirectory(d.fs.PathDir(path)))
+}
+
+func (d *shardDirectory) getPath(shardID pack.ShardID) string {
+	return d.fs.PathJoin(d.path, shardID.String())
+}
+
+// lockShard returns false if the shard is locked already.
+func (d *shardDirectory) lockShard(shardID pack.ShardID) (unlock func(), ok bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isLocked[shardID] {
+		return nil, false
+	}
+	d.isLocked[shardID] = true
+	return func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.isLocked, shardID)
+	}, true
+}
+
+// getAvailableBytes returns the space that new shards may use.
+func (d *shardDirectory) getAvailableBytes() (int64, error) {
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil {
+		return 0, fmt.Errorf("read the free space of %q: %w", d.path, err)
+	}
+	headroom := min(max(int64(usage.TotalBytes/20), minHeadroom), maxHeadroom)
+	available := int64(usage.AvailBytes) - headroom - d.reservedBytes.Load()
+	availableDiskBytes.Set(float64(max(0, available)))
+	return available, nil
+}
+
+// writeShard stores a shard durably and returns the clock of its receipt. source is positioned after the header.
+func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, getClock func() int64) (int64, error) {
+	unlock, ok := d.lockShard(header.ID)
+	if !ok {
+		return 0, apierror.New(apierror.Busy, "shard %s is being written or deleted", header.ID)
+	}
+	defer unlock()
+	d.reservedBytes.Add(header.GetFileSize())
+	defer d.reservedBytes.Add(-header.GetFileSize())
+	if available, err := d.getAvailableBytes(); err != nil {
+		return 0, err
+	} else if available < 0 {
+		return 0, apierror.New(apierror.NoSpace, "the disk has no room for a shard of %d bytes: %d more bytes are required", header.GetFileSize(), -available)
+	}
+
+	path := d.getPath(header.ID)
+	err := d.writeFile(path+temporarySuffix, header, source)
+	if err == nil {
+		err = d.fs.Rename(path+temporarySuffix, path)
+	}
+	if err != nil {
+		_ = d.fs.Remove(path + temporarySuffix) // The next start removes it otherwise.
+		return 0, fmt.Errorf("store shard %s: %w", header.ID, err)
+	}
+	if err := errors.Join(d.syncDirectory(d.path), context.Cause(d.failure)); err != nil {
+		return 0, err
+	}
+	writtenBytes.Add(float64(header.GetFileSize()))
+	clock := getClock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.storedClocks[header.ID] = max(clock, d.storedClocks[header.ID])
+	delete(d.isDamaged, header.ID)
+	return clock, nil
+}
+
+func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source io.Reader) error {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := header.CopyFile(&writebackWriter{file: file}, source); err != nil {
+		return err
+	}
+	err = file.Sync()
+	if err != nil && !errors.Is(err, syscall.ENOSPC) { // Delayed allocation reports a full disk here, for this file only.
+		d.fail(fmt.Errorf("fsync %q: %w", path, err))
+	}
+	return err
+}
+
+// writebackWriter starts the writeback of a file's pages as they are written.
+type writebackWriter struct {
+	file                vfs.File
+	offset, flushOffset int64
+}
+
+func (w *writebackWriter) Write(data []byte) (int, error) {
+	count, err := w.file.Write(data)
+	if w.offset += int64(count); err == nil && w.offset-w.flushOffset >= writebackInterval {
+		w.flushOffset = w.offset &^ 4095 // Rewriting a page under writeback would wait for it.
+		_, err = w.file.SyncTo(w.flushOffset)
+	}
+	return count, err
+}
+
+func (d *shardDirectory) syncDirectory(path string) error {
+	directory, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err = directory.Sync(); err != nil {
+		d.fail(fmt.Errorf("fsync %q: %w", path, err))
+	}
+	return err
+}
+
+// readShard opens a shard and calls read. It marks the shard as damaged if that finds corruption or an I/O error.
+func (d *shardDirectory) readShard(shardID pack.ShardID, read func(pack.ShardHeader, io.ReaderAt) error) (err error) {
+	defer func() {
+		if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+			d.markDamaged(shardID, err)
+		}
+	}()
+	file, err := d.fs.Open(d.getPath(shardID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return apierror.New(apierror.NotFound, "shard %s is missing", shardID)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	header, err := pack.ReadShardHeader(file, shardID)
+	if err != nil {
+		return err
+	}
+	return read(header, file)
+}
+
+// markDamaged keeps the file: its other blocks stay readable, and repair may need them.
+func (d *shardDirectory) markDamaged(shardID pack.ShardID, cause error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.isDamaged[shardID] {
+		d.isDamaged[shardID] = true
+		damagedShardCount.Inc()
+		slog.Error("a shard is damaged and will be rebuilt", "shard", shardID.String(), "error", cause)
+		d.onDamage()
+	}
+}
+
+// hasShard reports whether the shard's file has the right size and no known damage.
+func (d *shardDirectory) hasShard(header pack.ShardHeader) bool {
+	info, err := d.fs.Stat(d.getPath(header.ID))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return err == nil && info.Size() == header.GetFileSize() && !d.isDamaged[header.ID]
+}
+
+func (d *shardDirectory) listShards() ([]pack.ShardID, error) {
+	names, err := d.fs.List(d.path)
+	shardIDs := make([]pack.ShardID, 0, len(names))
+	for _, name := range names {
+		if shardID, err := pack.ParseShardID(name); err == nil {
+			shardIDs = append(shardIDs, shardID)
+		}
+	}
+	return shardIDs, err
+}
+
+// removeShardIf deletes a shard if isRemovable accepts the clock of its latest receipt, which
+// is 0 if this boot knows none. No upload of that shard can finish in between.
+func (d *shardDirectory) removeShardIf(shardID pack.ShardID, isRemovable func(storedClock int64) bool) error {
+	unlock, ok := d.lockShard(shardID)
+	if !ok {
+		return nil
+	}
+	defer unlock()
+	d.mutex.Lock()
+	storedClock := d.storedClocks[shardID]
+	d.mutex.Unlock()
+	if !isRemovable(storedClock) {
+		return nil
+	}
+	info, err := d.fs.Stat(d.getPath(shardID))
+	if err == nil {
+		err = d.fs.Remove(d.getPath(shardID))
+	}
+	if err != nil {
+		return err
+	}
+	sweptBytes.Add(float64(info.Size()))
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.isDamaged, shardID)
+	return nil
+}
+
+// forgetReceipts drops the clocks below horizon.
+func (d *shardDirectory) forgetReceipts(horizon int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.storedClocks, func(_ pack.ShardID, clock int64) bool { return clock < horizon })
+}

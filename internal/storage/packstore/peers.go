@@ -1,0 +1,128 @@
+package packstore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	probeInterval = 500 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+	// joiningDownTimeout replaces DownTimeout for a joining member, so that a failed join can be cancelled soon.
+	joiningDownTimeout = 10 * time.Second
+	// maxClockStall is how long a node that is cut off from the log still accepts uploads.
+	// It is well below the upload grace period, past which apply refuses its receipts.
+	maxClockStall = 2 * time.Minute
+)
+
+// peerMonitor has this node's observations of all members, itself included. They guide
+// placement only: nodes may disagree, and apply checks I1 for every change.
+type peerMonitor struct {
+	mutex  sync.Mutex
+	states map[uint64]peerState
+	// clock is the latest log clock, first seen at clockTime.
+	clock     int64
+	clockTime time.Time
+}
+
+type peerState struct {
+	// status is nil if the latest probe failed.
+	status *pb.GetStoreStatusResponse
+	// seenTime is that of the latest successful probe, or of the first probe.
+	seenTime time.Time
+}
+
+func (m *peerMonitor) isClockBehind(clock int64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if clock != m.clock || m.clockTime.IsZero() {
+		m.clock, m.clockTime = clock, time.Now()
+	}
+	return time.Since(m.clockTime) > maxClockStall
+}
+
+// monitorPeers wakes placement whenever the membership or a member's state changes.
+func (s *Store) monitorPeers(ctx context.Context) {
+	previous := ""
+	for delay := time.Duration(0); wakeup(nil).wait(ctx, delay); delay = probeInterval {
+		s.probePeers(ctx)
+		view := s.getClusterView()
+		if current := fmt.Sprint(view.membership, view.isCounted, len(view.writable), view.isStable); current != previous {
+			previous = current
+			s.placementWakeup.signal()
+		}
+	}
+}
+
+func (s *Store) probePeers(parent context.Context) {
+	ctx, cancel := context.WithTimeout(parent, probeTimeout)
+	defer cancel()
+	membership := s.config.Replica.GetMembership()
+	var probes sync.WaitGroup
+	for _, member := range membership.GetMembers() {
+		probes.Go(func() {
+			status, err := s.config.Client.GetService(member).GetStoreStatus(ctx, &pb.GetStoreStatusRequest{})
+			if parent.Err() != nil {
+				return
+			}
+			s.peers.mutex.Lock()
+			defer s.peers.mutex.Unlock()
+			state, isKnown := s.peers.states[member.GetId()]
+			// While this node is recovering, its observations say nothing about how long others were needed.
+			if state.status = status; err == nil || !isKnown || s.config.Replica.GetBootID() == 0 {
+				state.seenTime = time.Now()
+			}
+			s.peers.states[member.GetId()] = state
+		})
+	}
+	probes.Wait()
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	maps.DeleteFunc(s.peers.states, func(nodeID uint64, _ peerState) bool { return redundancy.FindMember(membership, nodeID) == nil })
+}
+
+// clusterView is the input of placement.
+type clusterView struct {
+	membership   *pb.Membership
+	failureCount int
+	// isCounted has the members whose shards count: not leaving, and not down for long.
+	isCounted map[uint64]bool
+	// reachable are the members that have caught up and answer. writable are the counted ones among them that accept shards.
+	reachable, writable []*pb.Member
+	// isStable is set if no membership change is in progress and every counted member is writable and repaired.
+	isStable bool
+}
+
+func (s *Store) getClusterView() clusterView {
+	membership := s.config.Replica.GetMembership()
+	view := clusterView{membership: membership, failureCount: redundancy.CountToleratedFailures(membership), isCounted: map[uint64]bool{}, isStable: true}
+	s.peers.mutex.Lock()
+	defer s.peers.mutex.Unlock()
+	for _, member := range membership.GetMembers() {
+		state, isKnown := s.peers.states[member.GetId()]
+		downTimeout := s.config.DownTimeout
+		if member.GetStatus() == pb.MemberStatus_MEMBER_STATUS_JOINING {
+			downTimeout = min(downTimeout, joiningDownTimeout)
+		}
+		if state.status != nil {
+			view.reachable = append(view.reachable, member)
+		}
+		view.isStable = view.isStable && member.GetStatus() == pb.MemberStatus_MEMBER_STATUS_VOTER
+		isDown := isKnown && state.status == nil && time.Since(state.seenTime) > downTimeout
+		if isDown || member.GetStatus() == pb.MemberStatus_MEMBER_STATUS_LEAVING {
+			continue
+		}
+		view.isCounted[member.GetId()] = true
+		view.isStable = view.isStable && state.status.GetWritable() && state.status.GetRepaired()
+		if state.status.GetWritable() {
+			view.writable = append(view.writable, member)
+		}
+	}
+	return view
+}

@@ -1,0 +1,164 @@
+package packstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// improvementPeriod bounds how long re-encoding delays the next check for packs that need repair.
+const improvementPeriod = 5 * time.Second
+
+var errScanStopped = errors.New("scan stopped")
+
+// maintainPlacement repairs the packs that this node coordinates, then improves some of them.
+func (s *Store) maintainPlacement(ctx context.Context) error {
+	return s.runPlacementPass(ctx, func() error {
+		var deadline time.Time
+		return s.improvePacks(ctx, func(*pb.Pack) bool { return false }, func(layout pack.Layout) error {
+			if deadline = cmp.Or(deadline, time.Now().Add(improvementPeriod)); time.Now().After(deadline) {
+				s.placementWakeup.signal()
+				return errScanStopped
+			}
+			return s.reencodeLimiter.WaitN(ctx, layout.GetPackSize())
+		})
+	})
+}
+
+// sealPacks is maintainPlacement without limits, and without SealAge for one workspace, or for all with the zero ID.
+func (s *Store) sealPacks(ctx context.Context, workspaceID id.Workspace) error {
+	s.probePeers(ctx)
+	return s.runPlacementPass(ctx, func() error {
+		isInWorkspace := map[id.Pack]bool{}
+		if !workspaceID.IsZero() {
+			records, err := readCatalog(s, func(catalog Catalog) ([]*pb.Pack, error) { return catalog.ListWorkspacePacks(workspaceID) })
+			if err != nil {
+				return err
+			}
+			for _, record := range records {
+				isInWorkspace[id.Pack(record.GetId())] = true
+			}
+		}
+		isForced := func(record *pb.Pack) bool { return workspaceID.IsZero() || isInWorkspace[id.Pack(record.GetId())] }
+		return s.improvePacks(ctx, isForced, func(pack.Layout) error { return nil })
+	})
+}
+
+func (s *Store) runPlacementPass(ctx context.Context, improve func() error) error {
+	if err := s.placementLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.placementLock.Release(1)
+	if _, err := s.config.Replica.ReadIndex(ctx); err != nil {
+		return err
+	}
+	// A pack that cannot be repaired must not keep all others replicated.
+	return errors.Join(s.repairPacks(ctx), improve())
+}
+
+// isCoded reports whether the policy wants a pack erasure coded.
+func (s *Store) isCoded(record *pb.Pack, layout pack.Layout, isForced bool) bool {
+	isSealed := isForced || !layout.IsReplicated() || time.Duration(s.config.Replica.GetClock()-record.GetWrittenClock()) >= s.config.SealAge
+	return !s.config.KeepReplicas && isSealed && layout.FrameBytes >= minCodedSize
+}
+
+func (s *Store) repairPacks(ctx context.Context) error {
+	jobs, view, packCount := jobGroup{store: s}, s.getClusterView(), 0
+	var firstPlanErr error
+	err := s.ScanCatalog(ctx, func(record *pb.Pack, layout pack.Layout) error {
+		if view.isDurable(record) {
+			return nil
+		}
+		if view = s.getClusterView(); view.isDurable(record) || !view.isCoordinator(s.config.NodeID, record) {
+			return nil
+		}
+		packCount++
+		plan, planErr := view.planRepair(record, layout, s.isCoded(record, layout, false))
+		if firstPlanErr = cmp.Or(firstPlanErr, planErr); plan == nil {
+			return nil
+		}
+		return jobs.start(ctx, record, func() error { return s.executePlan(ctx, record, plan) })
+	})
+	underRedundantCount.Set(float64(packCount))
+	if err = cmp.Or(jobs.group.Wait(), err, firstPlanErr); err == nil {
+		underRedundantCount.Set(0)
+	}
+	return err
+}
+
+// improvePacks calls beforeWrite ahead of each plan that moves data. It stops once the cluster is not stable.
+func (s *Store) improvePacks(ctx context.Context, isForced func(*pb.Pack) bool, beforeWrite func(pack.Layout) error) error {
+	jobs, view := jobGroup{store: s}, s.getClusterView()
+	err := s.ScanCatalog(ctx, func(record *pb.Pack, layout pack.Layout) error {
+		if !view.isStable {
+			return errScanStopped
+		}
+		if !view.isCoordinator(s.config.NodeID, record) || !view.isDurable(record) {
+			return nil
+		}
+		plan := view.planImprovement(record, layout, s.isCoded(record, layout, isForced(record)))
+		if plan == nil {
+			return nil
+		}
+		if len(plan.writes) > 0 {
+			if err := beforeWrite(layout); err != nil {
+				return err
+			}
+		}
+		err := jobs.start(ctx, record, func() error { return s.executePlan(ctx, record, plan) })
+		view = s.getClusterView()
+		return err
+	})
+	if errors.Is(err, errScanStopped) {
+		err = nil
+	}
+	return cmp.Or(jobs.group.Wait(), err)
+}
+
+// executePlan writes the new shards, then swaps the record. The old shards stay until the sweep
+// sees that swap, so a crash at any step leaves the pack durable.
+func (s *Store) executePlan(ctx context.Context, record *pb.Pack, plan *placementPlan) error {
+	receipts, err := s.writeShards(ctx, record, plan)
+	if err == nil {
+		next := plan.layout.ToProto(slices.Concat(plan.kept, receipts))
+		next.Version = record.GetVersion()
+		_, err = s.config.Replica.Submit(ctx, &pb.Command{Operation: &pb.Command_UpdatePack{UpdatePack: &pb.UpdatePack{Pack: next}}})
+	}
+	if err != nil {
+		return fmt.Errorf("place pack %s: %w", plan.layout.PackID, err)
+	}
+	placementCount.Inc()
+	return nil
+}
+
+func (s *Store) writeShards(ctx context.Context, record *pb.Pack, plan *placementPlan) ([]*pb.Shard, error) {
+	if len(plan.writes) == 0 {
+		return nil, nil
+	}
+	_, data, err := s.config.Client.ReadPack(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	shards, err := plan.layout.EncodeShards(data)
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]*pb.Shard, len(plan.writes))
+	group, ctx := errgroup.WithContext(ctx)
+	for position, write := range plan.writes {
+		group.Go(func() (err error) {
+			receipts[position], err = s.config.Client.PutShard(ctx, write.member, plan.layout.GetShardHeader(write.index), shards[write.index])
+			return err
+		})
+	}
+	return receipts, group.Wait()
+}

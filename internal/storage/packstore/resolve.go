@@ -1,0 +1,181 @@
+package packstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxInlineResponseBytes bounds the inline chunks of one response.
+	maxInlineResponseBytes = 1 << 20
+	// maxInlineFirstCount is the largest request that looks at inline rows before pack indexes.
+	// A few chunks are usually recent edits; for many, a row lookup each costs more than the indexes.
+	maxInlineFirstCount = 256
+	// maxParallelIndexLoads bounds the indexes that one search reads at once.
+	maxParallelIndexLoads = 16
+	indexLoadTimeout      = 8 * time.Second
+)
+
+// LoadIndex returns a pack's index, from the cache or from its holders.
+func (s *Store) LoadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, error) {
+	layout, err := pack.ParseLayout(record)
+	if err != nil {
+		return nil, err
+	}
+	return s.indexes.Get(ctx, layout.PackID, otter.LoaderFunc[id.Pack, *pack.Index](func(ctx context.Context, _ id.Pack) (*pack.Index, error) {
+		// Concurrent callers share the load, so it must outlive the first one.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), indexLoadTimeout)
+		defer cancel()
+		return s.config.Client.ReadIndex(ctx, record)
+	}))
+}
+
+// chunkSearch looks for chunks in one source after another.
+type chunkSearch struct {
+	hashes []chunk.Hash
+	// missing has the indexes of the hashes that are not found yet, in order.
+	missing []int
+	// loadErr is the first failure to read an index. It matters only if a chunk stays missing.
+	loadErr error
+}
+
+func newChunkSearch(hashes []chunk.Hash) *chunkSearch {
+	search := &chunkSearch{hashes: hashes, missing: make([]int, len(hashes))}
+	for index := range hashes {
+		search.missing[index] = index
+	}
+	return search
+}
+
+// searchPacks tries records in order, and loads only as many indexes as it needs, in growing groups.
+func (s *Store) searchPacks(ctx context.Context, search *chunkSearch, records []*pb.Pack, onFound func(hashIndex int, record *pb.Pack, location pack.Location)) {
+	groupSize := min(maxParallelIndexLoads, 2+len(search.missing)/64)
+	for ; len(records) > 0 && len(search.missing) > 0; groupSize = min(2*groupSize, maxParallelIndexLoads) {
+		if search.loadErr = cmp.Or(search.loadErr, ctx.Err()); ctx.Err() != nil {
+			return
+		}
+		group := records[:min(groupSize, len(records))]
+		records = records[len(group):]
+		indexes, errs := make([]*pack.Index, len(group)), make([]error, len(group))
+		var loads sync.WaitGroup
+		for position, record := range group {
+			loads.Go(func() { indexes[position], errs[position] = s.LoadIndex(ctx, record) })
+		}
+		loads.Wait()
+		for position, index := range indexes {
+			if errs[position] != nil {
+				search.loadErr = cmp.Or(search.loadErr, errs[position])
+				continue
+			}
+			search.missing = slices.DeleteFunc(search.missing, func(hashIndex int) bool {
+				entry, isFound := index.Find(search.hashes[hashIndex])
+				if isFound {
+					onFound(hashIndex, group[position], index.GetLocation(entry))
+				}
+				return isFound
+			})
+		}
+	}
+}
+
+// resolveChunks reports not_found only for a chunk that one snapshot has neither inline nor in any pack.
+func (s *Store) resolveChunks(ctx context.Context, workspaceID id.Workspace, hashes []chunk.Hash) (*pb.ResolveChunksResponse, error) {
+	count := len(hashes)
+	response := &pb.ResolveChunksResponse{
+		PackNumbers: make([]uint32, count), FrameOffsets: make([]uint32, count), FrameLengths: make([]uint32, count), ChunkOffsets: make([]uint32, count),
+	}
+	search, isSearched := newChunkSearch(hashes), map[id.Pack]bool{}
+	for isInlineSearched := count <= maxInlineFirstCount; len(search.missing) > 0; isInlineSearched = true {
+		records, err := readCatalog(s, func(catalog Catalog) ([]*pb.Pack, error) {
+			if isInlineSearched {
+				if err := searchInline(catalog, workspaceID, search, response); err != nil || len(search.missing) == 0 {
+					return nil, err
+				}
+			}
+			return catalog.ListWorkspacePacks(workspaceID)
+		})
+		if err != nil {
+			return nil, err
+		}
+		records = slices.DeleteFunc(records, func(record *pb.Pack) bool { return isSearched[id.Pack(record.GetId())] })
+		if isInlineSearched && len(records) == 0 && len(search.missing) > 0 {
+			if search.loadErr != nil {
+				return nil, apierror.New(apierror.Unavailable, "%w", search.loadErr)
+			}
+			return nil, apierror.New(apierror.NotFound, "workspace %s has no chunk %s", workspaceID, hashes[search.missing[0]])
+		}
+		for _, record := range records {
+			isSearched[id.Pack(record.GetId())] = true
+		}
+		slices.SortFunc(records, func(a, b *pb.Pack) int { return cmp.Compare(b.GetWrittenIndex(), a.GetWrittenIndex()) })
+		s.searchPacks(ctx, search, records, func(hashIndex int, record *pb.Pack, location pack.Location) {
+			if len(response.Packs) == 0 || response.Packs[len(response.Packs)-1] != record {
+				response.Packs = append(response.Packs, record)
+			}
+			response.PackNumbers[hashIndex], response.ChunkOffsets[hashIndex] = uint32(len(response.Packs)), location.ChunkOffset
+			response.FrameOffsets[hashIndex], response.FrameLengths[hashIndex] = location.FrameOffset, location.FrameLength
+		})
+	}
+	return response, nil
+}
+
+// searchInline adds inline chunks to response. Once that is full, the client asks again for whatever is missing.
+func searchInline(catalog Catalog, workspaceID id.Workspace, search *chunkSearch, response *pb.ResolveChunksResponse) error {
+	byteCount, missing := 0, search.missing[:0]
+	for _, hashIndex := range search.missing {
+		if byteCount >= maxInlineResponseBytes {
+			missing = nil
+			break
+		}
+		data, err := catalog.GetInlineChunk(workspaceID, search.hashes[hashIndex])
+		if err != nil {
+			return err
+		}
+		if data == nil {
+			missing = append(missing, hashIndex)
+			continue
+		}
+		byteCount += len(data)
+		response.InlineChunks = append(response.InlineChunks, &pb.InlineChunk{Hash: search.hashes[hashIndex][:], Data: data})
+	}
+	search.missing = missing
+	return nil
+}
+
+// CheckPacksContain is the part of commit rule 3 that apply cannot check, because indexes are not
+// replicated state: each of hashes must be in one of records. It fails with invalid_argument or unavailable.
+// It passes a command whose packs are unreadable and whose receipts have expired, so that apply records the refusal.
+func (s *Store) CheckPacksContain(ctx context.Context, records []*pb.Pack, hashes []chunk.Hash) error {
+	search := newChunkSearch(hashes)
+	s.searchPacks(ctx, search, records, func(int, *pb.Pack, pack.Location) {})
+	switch {
+	case len(search.missing) == 0:
+		return nil
+	case search.loadErr == nil:
+		return apierror.New(apierror.InvalidArgument, "chunk %s is not inline, in a named source or in an uploaded pack", hashes[search.missing[0]])
+	case apierror.HasCode(search.loadErr, apierror.InvalidArgument):
+		return search.loadErr
+	}
+	horizon, err := readCatalog(s, Catalog.GetUploadHorizon)
+	isCounted := func(shard *pb.Shard, member *pb.Member) bool {
+		return shard.GetBootId() == member.GetBootId() && shard.GetStoredClock() >= horizon
+	}
+	if err == nil && slices.ContainsFunc(records, func(record *pb.Pack) bool {
+		return record.GetVersion() == 0 && !redundancy.IsDurable(s.config.Replica.GetMembership(), record, isCounted)
+	}) {
+		return nil
+	}
+	return apierror.New(apierror.Unavailable, "check the uploaded packs: %w", search.loadErr)
+}

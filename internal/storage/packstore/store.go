@@ -1,0 +1,262 @@
+// Package packstore is the storage node's side of packs. It stores and serves
+// shard files, resolves chunk hashes, and keeps invariant I1 true in the background.
+//
+// The replicated catalog says which node holds which shard. Files and catalog
+// change in one order: a shard is fsynced, then its receipt is logged; and a shard
+// leaves the catalog, then its file is deleted once no receipt can bring it back.
+package packstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// The defaults of Config.
+	DefaultSealAge     = 10 * time.Minute
+	DefaultDownTimeout = 10 * time.Minute
+	DefaultScrubRate   = 16 << 20
+
+	indexCacheBytes = 192 << 20
+	// maxConcurrentJobs bounds the packs that repair and re-encoding hold in memory.
+	maxConcurrentJobs = 3
+	// reencodeRate bounds the pack bytes a second of re-encoding that no one waits for.
+	reencodeRate = 64 << 20
+
+	catalogPageSize = 512
+	minPassInterval = 5 * time.Second
+	minRetryDelay   = 100 * time.Millisecond
+	maxRetryDelay   = 10 * time.Second
+)
+
+// Catalog is a consistent snapshot of the replicated state.
+type Catalog interface {
+	// GetUploadHorizon returns the log clock below which apply refuses receipts. It never decreases.
+	GetUploadHorizon() (int64, error)
+	// GetInlineChunk returns an encoded chunk, or nil.
+	GetInlineChunk(id.Workspace, chunk.Hash) ([]byte, error)
+	ListWorkspacePacks(id.Workspace) ([]*pb.Pack, error)
+	// GetPack returns a record, or nil.
+	GetPack(id.Pack) (*pb.Pack, error)
+	// ListPacks returns the records with IDs above after, in order.
+	ListPacks(after id.Pack, limit int) ([]*pb.Pack, error)
+	// IsLayoutDropped reports that apply will never accept the layout again.
+	IsLayoutDropped(id.Layout) (bool, error)
+}
+
+// Replica is this node's copy of the replicated state.
+type Replica interface {
+	// GetBootID returns this boot's ID, or 0 until the node has caught up with the log.
+	GetBootID() uint64
+	GetMembership() *pb.Membership
+	GetClock() int64
+	WaitApplied(ctx context.Context, index uint64) error
+	ReadIndex(ctx context.Context) (uint64, error)
+	ReadCatalog(func(Catalog) error) error
+	Submit(context.Context, *pb.Command) (*pb.Result, error)
+}
+
+// Config configures a Store. A zero optional field selects its default.
+type Config struct {
+	Directory string
+	NodeID    uint64
+	Replica   Replica
+	Client    *packclient.Client
+
+	// KeepReplicas switches erasure coding off. Cold reads then stay within their zone, but sealed
+	// data takes f + 1 times its size, so capacity does not grow with the cluster. Turn it on when
+	// cross-zone traffic costs more than disk. See journal/erasure-coding.md.
+	KeepReplicas bool
+	// SealAge is how long a pack stays replicated before it is erasure coded.
+	SealAge time.Duration
+	// DownTimeout is how long a member is unreachable before its shards are rebuilt elsewhere.
+	DownTimeout time.Duration
+	// ScrubRate is the bytes a second that the scrubber reads.
+	ScrubRate int
+	FS        vfs.FS
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config    Config
+	shards    *shardDirectory
+	indexes   *otter.Cache[id.Pack, *pack.Index]
+	admission admission
+	peers     peerMonitor
+
+	isRepaired atomic.Bool
+	// bootClock is the log clock at the first pass after recovery. localLock guards it.
+	bootClock *int64
+	// localLock and placementLock each admit one pass.
+	localLock, placementLock, jobSlots *semaphore.Weighted
+	localWakeup, placementWakeup       wakeup
+	reencodeLimiter                    *rate.Limiter
+}
+
+// Open prepares the directory. It does not use config.Replica.
+func Open(config Config) (*Store, error) {
+	if config.SealAge < 0 || config.DownTimeout < 0 || config.ScrubRate < 0 {
+		return nil, fmt.Errorf("seal age %s, down timeout %s and scrub rate %d must not be negative", config.SealAge, config.DownTimeout, config.ScrubRate)
+	}
+	config.SealAge, config.DownTimeout = cmp.Or(config.SealAge, DefaultSealAge), cmp.Or(config.DownTimeout, DefaultDownTimeout)
+	config.ScrubRate, config.FS = cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.FS, vfs.Default)
+	store := &Store{
+		config: config, admission: newAdmission(), peers: peerMonitor{states: map[uint64]peerState{}},
+		indexes: otter.Must(&otter.Options[id.Pack, *pack.Index]{
+			MaximumWeight: indexCacheBytes,
+			Weigher:       func(_ id.Pack, index *pack.Index) uint32 { return uint32(index.GetMemorySize()) + 256 },
+		}),
+		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
+		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
+		reencodeLimiter: rate.NewLimiter(reencodeRate, pack.MaxSize),
+	}
+	var err error
+	if store.shards, err = openShardDirectory(config.FS, config.Directory, store.localWakeup.signal); err != nil {
+		return nil, fmt.Errorf("open pack directory %q: %w", config.Directory, err)
+	}
+	return store, nil
+}
+
+// Run repairs, re-encodes, sweeps and scrubs until ctx ends. It returns an error, which must stop the node, if an fsync fails.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.shards.failure.Done():
+			return context.Cause(s.shards.failure)
+		}
+	})
+	for _, loop := range []func(){
+		func() { s.monitorPeers(ctx) },
+		func() { s.repeatPass(ctx, "local repair", s.localWakeup, s.maintainLocalShards) },
+		func() { s.repeatPass(ctx, "placement", s.placementWakeup, s.maintainPlacement) },
+		func() { s.scrubShards(ctx) },
+	} {
+		group.Go(func() error {
+			loop()
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// IsRepaired reports whether, at its latest check in this boot, the node had every shard that the catalog lists for it.
+func (s *Store) IsRepaired() bool { return s.isRepaired.Load() }
+
+// wakeup starts a loop's next pass early.
+type wakeup chan struct{}
+
+func (w wakeup) signal() {
+	select {
+	case w <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns false once ctx ends. A nil wakeup only sleeps.
+func (w wakeup) wait(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-w:
+	case <-time.After(timeout):
+	}
+	return ctx.Err() == nil
+}
+
+// repeatPass runs pass while the node is recovered. A large catalog lengthens the interval,
+// so scans take about 2% of one core. A failed pass is repeated with exponential backoff.
+func (s *Store) repeatPass(ctx context.Context, name string, wakeup wakeup, pass func(context.Context) error) {
+	retryDelay := minRetryDelay
+	for delay := time.Duration(0); wakeup.wait(ctx, delay); {
+		if s.config.Replica.GetBootID() == 0 {
+			delay = minRetryDelay / 4
+			continue
+		}
+		startTime := time.Now()
+		if err := pass(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("pack maintenance is incomplete", "pass", name, "error", err)
+			delay, retryDelay = retryDelay, min(2*retryDelay, maxRetryDelay)
+		} else {
+			delay, retryDelay = min(max(minPassInterval, 50*time.Since(startTime)), time.Minute), minRetryDelay
+		}
+	}
+}
+
+// ScanCatalog calls visit for every pack that stays in the catalog during the scan. It holds no snapshot while visit runs.
+func (s *Store) ScanCatalog(ctx context.Context, visit func(*pb.Pack, pack.Layout) error) error {
+	for after := (id.Pack{}); ; {
+		page, err := readCatalog(s, func(catalog Catalog) ([]*pb.Pack, error) { return catalog.ListPacks(after, catalogPageSize) })
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		for _, record := range page {
+			layout, err := pack.ParseLayout(record)
+			if err = cmp.Or(ctx.Err(), err); err == nil {
+				err = visit(record, layout)
+			}
+			if err != nil {
+				return err
+			}
+			after = layout.PackID
+		}
+	}
+}
+
+func readCatalog[T any](s *Store, read func(Catalog) (T, error)) (result T, err error) {
+	err = s.config.Replica.ReadCatalog(func(catalog Catalog) error {
+		result, err = read(catalog)
+		return err
+	})
+	return result, err
+}
+
+// ReadCurrentRecord returns a pack's record, or nil, linearizably.
+func (s *Store) ReadCurrentRecord(ctx context.Context, packID id.Pack) (*pb.Pack, error) {
+	if _, err := s.config.Replica.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	return readCatalog(s, func(catalog Catalog) (*pb.Pack, error) { return catalog.GetPack(packID) })
+}
+
+// jobGroup runs work on whole packs in parallel. A failed job does not stop the others.
+type jobGroup struct {
+	store *Store
+	group errgroup.Group
+}
+
+// start waits for a slot and runs job. The job's error is void if record was replaced or dropped meanwhile.
+func (g *jobGroup) start(ctx context.Context, record *pb.Pack, job func() error) error {
+	if err := g.store.jobSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	g.group.Go(func() error {
+		defer g.store.jobSlots.Release(1)
+		err := job()
+		if err == nil {
+			return nil
+		}
+		if current, readErr := g.store.ReadCurrentRecord(ctx, id.Pack(record.GetId())); readErr == nil && (current == nil || current.GetVersion() != record.GetVersion()) {
+			return nil
+		}
+		return err
+	})
+	return nil
+}
