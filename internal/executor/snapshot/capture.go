@@ -1,0 +1,92 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/manifest"
+)
+
+// Capture is the content of a directory at one instant. It holds hashes, and reads file data on demand.
+type Capture struct {
+	// Tree derives from the base's tree, so manifest.Diff between them is cheap.
+	// A path whose content equals the base's has the base's entry.
+	Tree manifest.Tree
+	// Skipped is sorted by path.
+	Skipped []Skipped
+
+	scanner   *Scanner
+	root      *node
+	directory *os.File
+}
+
+// ReadChunk is the ChunkReader for the entries of Tree. It is safe for concurrent
+// use, and returns busy if the chunk was modified after the capture.
+func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+	ref := entry.GetChunk(index)
+	if base := c.scanner.Base; base != nil && !c.root.findDescendant(entry.Path).hasLocalData() {
+		return base.ReadChunk(ctx, ref, buffer)
+	}
+	data := slices.Grow(buffer[:0], ref.Size)[:ref.Size]
+	err := c.scanner.caller.run(func() error {
+		file, err := c.openFile(entry.Path)
+		if err != nil {
+			return err
+		}
+		defer unix.Close(file)
+		return readChunkAt(file, index, data)
+	})
+	errno, _ := errors.AsType[unix.Errno](err)
+	switch {
+	case err == nil && chunk.ComputeHash(data) == ref.Hash:
+		return data, nil
+	case err == nil || errors.Is(err, io.ErrUnexpectedEOF) || isReplacementError(errno):
+		return nil, apierror.New(apierror.Busy, "%q changed while it was being saved: try again when its writer has finished", entry.Path)
+	default:
+		return nil, NewPathError("read", entry.Path, err)
+	}
+}
+
+func (c *Capture) openFile(path string) (int, error) {
+	root := int(c.directory.Fd())
+	file, err := openAt(root, path, fileFlags, c.scanner.resolveFlags)
+	if !errors.Is(err, unix.EACCES) || !c.scanner.mayChangeModes {
+		return file, err
+	}
+	c.scanner.mutex.Lock()
+	defer c.scanner.mutex.Unlock()
+	return openDeniedFile(root, path)
+}
+
+// openDeniedFile opens a file of this user although it, or directories above it, deny access.
+func openDeniedFile(directory int, path string) (file int, err error) {
+	name, rest, isDirectory := strings.Cut(path, "/")
+	flags, permission := fileFlags, uint32(0o400)
+	if isDirectory {
+		flags, permission = directoryFlags, 0o500
+	}
+	descriptor, restoreMode, err := openWithPermission(directory, name, flags, permission)
+	if err != nil {
+		return -1, err
+	}
+	if file = descriptor; isDirectory {
+		defer unix.Close(descriptor)
+		file, err = openDeniedFile(descriptor, rest)
+	}
+	if restoreErr := restoreMode(); restoreErr != nil && err == nil {
+		unix.Close(file)
+		return -1, restoreErr
+	}
+	return file, err
+}
+
+// Close releases the directory. It may be called more than once.
+func (c *Capture) Close() { c.directory.Close() }

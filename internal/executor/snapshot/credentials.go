@@ -1,0 +1,57 @@
+package snapshot
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// Credentials identifies the user on whose behalf a path is opened. The zero value is root.
+type Credentials struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+// run calls function on a thread whose file accesses the kernel checks against c.
+// Goroutines that function starts do not inherit the credentials.
+func (c Credentials) run(function func() error) error {
+	if c.UID == 0 || int(c.UID) == os.Geteuid() {
+		return function() // The executor's own permissions do not exceed the caller's.
+	}
+	ownGroups, err := unix.Getgroups()
+	if err != nil {
+		return fmt.Errorf("get groups: %w", err)
+	}
+	groups := make([]int, len(c.Groups))
+	for index, group := range c.Groups {
+		groups[index] = int(group)
+	}
+	runtime.LockOSThread()
+	defer func() {
+		// If this fails, the thread stays locked and ends with its goroutine.
+		if setThreadCredentials(os.Geteuid(), os.Getegid(), ownGroups) == nil {
+			runtime.UnlockOSThread()
+		}
+	}()
+	if err := setThreadCredentials(int(c.UID), int(c.GID), groups); err != nil {
+		return apierror.New(apierror.PermissionDenied, "an executor with user ID %d cannot act for user ID %d: %w", os.Geteuid(), c.UID, err)
+	}
+	return function()
+}
+
+// setThreadCredentials affects only the calling thread, unlike the functions of package syscall.
+func setThreadCredentials(uid, gid int, groups []int) error {
+	groupsErr := unix.Setgroups(groups)
+	// These calls never fail. They return the previous value, so a second call shows the effect of the first.
+	_, _ = unix.Setfsgid(gid), unix.Setfsuid(uid)
+	actualGID, _ := unix.SetfsgidRetGid(gid)
+	actualUID, _ := unix.SetfsuidRetUid(uid)
+	if actualUID != uid || actualGID != gid {
+		return unix.EPERM
+	}
+	return groupsErr
+}

@@ -1,0 +1,131 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/manifest"
+)
+
+const (
+	directoryFlags = unix.O_RDONLY | unix.O_DIRECTORY
+	// fileFlags does not block on a FIFO that replaced the file.
+	fileFlags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY
+)
+
+// GetDescriptorPath returns a short path that names exactly the file that descriptor is open on.
+func GetDescriptorPath(descriptor int) string { return "/proc/self/fd/" + strconv.Itoa(descriptor) }
+
+// openAt opens path without following any symbolic link. resolve adds RESOLVE_* restrictions.
+func openAt(directory int, path string, flags int, resolve uint64) (int, error) {
+	how := unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: resolve | unix.RESOLVE_NO_SYMLINKS}
+	if flags&unix.O_CREAT != 0 {
+		how.Mode = 0o600
+	}
+	return unix.Openat2(directory, path, &how)
+}
+
+// openWithPermission adds the permission bits that the owner lacks to name, and opens it.
+// The caller calls restoreMode when it no longer needs the permission.
+func openWithPermission(directory int, name string, flags int, permission uint32) (descriptor int, restoreMode func() error, err error) {
+	handle, err := openAt(directory, name, unix.O_PATH, unix.RESOLVE_NO_XDEV)
+	if err != nil {
+		return -1, nil, err
+	}
+	var stat unix.Stat_t
+	if err = unix.Fstat(handle, &stat); err == nil {
+		err = unix.Chmod(GetDescriptorPath(handle), stat.Mode&manifest.ModeMask|permission)
+	}
+	if err != nil {
+		unix.Close(handle)
+		return -1, nil, err
+	}
+	restoreMode = func() error {
+		defer unix.Close(handle)
+		return unix.Chmod(GetDescriptorPath(handle), stat.Mode&manifest.ModeMask)
+	}
+	if descriptor, err = unix.Open(GetDescriptorPath(handle), flags|unix.O_CLOEXEC, 0); err != nil {
+		return -1, nil, errors.Join(err, restoreMode())
+	}
+	return descriptor, restoreMode, nil
+}
+
+// readNames returns the sorted names in a directory that was just opened.
+func readNames(directory int) ([]string, error) {
+	buffer := chunkBuffers.Get().(*[chunk.MaxSize]byte)
+	defer chunkBuffers.Put(buffer)
+	var names []string
+	for {
+		length, err := unix.Getdents(directory, buffer[:])
+		if length <= 0 {
+			slices.Sort(names)
+			return slices.Compact(names), err
+		}
+		// unix.ParseDirent would drop entries with inode number 0, which some file systems give to whiteouts.
+		const lengthOffset, nameOffset = 16, 19
+		for records := buffer[:length]; len(records) > 0; records = records[binary.NativeEndian.Uint16(records[lengthOffset:]):] {
+			if name := unix.ByteSliceToString(records[nameOffset:]); name != "." && name != ".." {
+				names = append(names, name)
+			}
+		}
+	}
+}
+
+// RemoveTree removes name and its descendants, whatever their modes. It does not enter other mounts.
+func RemoveTree(directory int, name string) error {
+	err := unix.Unlinkat(directory, name, 0)
+	if errors.Is(err, unix.EISDIR) {
+		if err = removeChildren(directory, name); err == nil {
+			err = unix.Unlinkat(directory, name, unix.AT_REMOVEDIR)
+		}
+	}
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+func removeChildren(parent int, name string) error {
+	directory, err := openAt(parent, name, directoryFlags, unix.RESOLVE_NO_XDEV)
+	if errors.Is(err, unix.EACCES) {
+		var restoreMode func() error
+		if directory, restoreMode, err = openWithPermission(parent, name, directoryFlags, 0o700); err == nil {
+			_ = restoreMode() // The mode is set again below.
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	names, err := readNames(directory)
+	if len(names) > 0 {
+		_ = unix.Fchmod(directory, 0o700) // If the permission was needed, the removal reports it.
+	}
+	for _, child := range names {
+		err = errors.Join(err, RemoveTree(directory, child))
+	}
+	return err
+}
+
+// NewPathError gives the failure of a system call on a user's path its API code.
+func NewPathError(operation, path string, err error) error {
+	code := apierror.From(err).Code
+	switch {
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, unix.EROFS):
+		code = apierror.PermissionDenied
+	case errors.Is(err, unix.ENOENT):
+		code = apierror.NotFound
+	case errors.Is(err, unix.ELOOP):
+		return apierror.New(apierror.InvalidArgument, "%s %q: the path contains a symbolic link", operation, path)
+	case errors.Is(err, unix.ENOTDIR), errors.Is(err, unix.ENOTEMPTY), errors.Is(err, unix.ENAMETOOLONG):
+		code = apierror.InvalidArgument
+	}
+	return apierror.New(code, "%s %q: %w", operation, path, err)
+}

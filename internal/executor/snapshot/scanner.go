@@ -1,0 +1,223 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/progress"
+)
+
+// busyTimeout is how long an operation is retried, after its first attempt, before it fails as busy.
+const busyTimeout = 300 * time.Millisecond
+
+var hashedBytesTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "snapws_capture_hashed_bytes_total",
+	Help: "Bytes of file content that captures hashed.",
+})
+
+// ScannerConfig describes the directory of a Scanner.
+type ScannerConfig struct {
+	// Root is a descriptor of the directory. The Scanner does not close it.
+	Root int
+	// Base is nil for an import.
+	Base Base
+	// IsUpper is set if Root is the upper directory of an overlay on Base.
+	IsUpper bool
+}
+
+// Scanner captures one directory, repeatedly.
+//
+// A capture walks the directory until two consecutive passes see the same
+// fileVersion at every path. Each path was then constant from its visit in the
+// first pass to its visit in the second, so all of them had those versions at the
+// instant between the passes. A write through an open descriptor or mapping can
+// escape the timestamps, so a file that is open for writing is never taken from
+// the stat cache, and makes the capture busy if it has changed.
+type Scanner struct {
+	ScannerConfig
+	baseTree     manifest.Tree
+	caller       Credentials
+	resolveFlags uint64
+	device       uint64
+	isMultigrain bool
+	// mayChangeModes lets an unprivileged executor read its own files that deny reading.
+	mayChangeModes bool
+	hashedBytes    atomic.Int64
+
+	// mutex guards cache and temporary mode changes.
+	mutex sync.Mutex
+	cache map[fileVersion][]chunk.Hash
+}
+
+// NewScanner returns a Scanner with an empty stat cache.
+func NewScanner(config ScannerConfig) (*Scanner, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(config.Root, &stat); err != nil {
+		return nil, os.NewSyscallError("fstat", err)
+	}
+	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion][]chunk.Hash{}}
+	if config.Base != nil {
+		s.baseTree, s.resolveFlags, s.mayChangeModes = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0
+	}
+	return s, nil
+}
+
+// CaptureDirectory captures a directory for an import, with the caller's permissions.
+// Files that are open for writing are captured as they are.
+func CaptureDirectory(ctx context.Context, directory string, caller Credentials) (*Capture, error) {
+	var root int
+	err := caller.run(func() (err error) {
+		root, err = unix.Open(directory, directoryFlags|unix.O_CLOEXEC, 0)
+		return err
+	})
+	if err != nil {
+		return nil, NewPathError("open directory", directory, err)
+	}
+	defer unix.Close(root)
+	scanner, err := NewScanner(ScannerConfig{Root: root})
+	if err != nil {
+		return nil, err
+	}
+	scanner.caller = caller
+	progress.From(ctx).Begin("scan", 0)
+	return scanner.Capture(ctx, CaptureOptions{AllowOpenFiles: true})
+}
+
+// RetryWhileBusy repeats operation for a short time while it fails as busy.
+func RetryWhileBusy(ctx context.Context, operation func() error) error {
+	policy := backoff.NewExponentialBackOff()
+	policy.InitialInterval, policy.Multiplier = 2*time.Millisecond, 2
+	var deadline time.Time
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		err := operation()
+		if deadline.IsZero() {
+			deadline = time.Now().Add(busyTimeout)
+		}
+		if !apierror.HasCode(err, apierror.Busy) || time.Until(deadline) < busyTimeout/3 {
+			err = backoff.Permanent(err)
+		}
+		return struct{}{}, err
+	}, backoff.WithBackOff(policy))
+	return err
+}
+
+// Capture implements Mount.Capture.
+func (s *Scanner) Capture(ctx context.Context, options CaptureOptions) (capture *Capture, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer func() { hashedBytesTotal.Add(float64(s.hashedBytes.Swap(0))) }()
+	err = RetryWhileBusy(ctx, func() error {
+		err := runWorkers(ctx, s.caller, func(w *workers) (err error) {
+			capture, err = s.attemptCapture(w, options)
+			return err
+		})
+		if changed, ok := errors.AsType[changedError](err); ok {
+			return apierror.New(apierror.Busy, "%q keeps changing: try again when its writer has finished", "./"+changed.path)
+		}
+		return err
+	})
+	return capture, err
+}
+
+// Check calls check, if it is not nil, with a capture.
+func (s *Scanner) Check(ctx context.Context, check func(*Capture) error) error {
+	if check == nil {
+		return nil
+	}
+	capture, err := s.Capture(ctx, CaptureOptions{})
+	if err != nil {
+		return err
+	}
+	defer capture.Close()
+	return check(capture)
+}
+
+func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, error) {
+	root, err := s.walk(w, options)
+	if err == nil && !options.SinglePass {
+		first := root
+		if root, err = s.walk(w, options); err == nil {
+			if path, found := findDifference(first, root, options.AllowOpenFiles); found {
+				err = changedError{path}
+			}
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	resolver := resolver{workers: w, base: s.baseTree}
+	tree, err := resolver.resolveRoot(root, s.IsUpper)
+	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
+		err = s.checkClosed(w, root, tree, options.Saved)
+	}
+	if err != nil {
+		return nil, err
+	}
+	directory, err := unix.FcntlInt(uintptr(s.Root), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return &Capture{Tree: tree, Skipped: resolver.skipped, scanner: s, root: root, directory: os.NewFile(uintptr(directory), "capture")}, nil
+}
+
+// walk makes one pass and updates the stat cache, also from a pass that failed.
+func (s *Scanner) walk(w *workers, options CaptureOptions) (*node, error) {
+	pass := walker{Scanner: s, workers: w, options: options}
+	root, err := pass.walkRoot()
+	isStale := err == nil && int64(len(s.cache)) > 2*pass.nodeCount.Load()
+	if isStale {
+		clear(s.cache)
+	}
+	s.addToCache(root, isStale)
+	return root, err
+}
+
+func (s *Scanner) addToCache(n *node, includeCached bool) {
+	if n.isCacheable || n.isCached && includeCached {
+		s.cache[n.version] = n.chunks
+	}
+	for index := range n.children {
+		s.addToCache(&n.children[index], includeCached)
+	}
+}
+
+// checkClosed returns busy if a file of tree that differs from saved is open for writing.
+func (s *Scanner) checkClosed(w *workers, root *node, tree manifest.Tree, saved *manifest.Tree) error {
+	if saved == nil {
+		saved = &s.baseTree
+	}
+	var paths []string
+	for before, after := range manifest.Diff(*saved, tree) {
+		if after.Kind == manifest.File && !before.HasSameContent(after) {
+			paths = append(paths, after.Path)
+		}
+	}
+	return w.forEach(len(paths), func(index int) error {
+		n := root.findDescendant(paths[index])
+		if !n.hasLocalData() {
+			return nil
+		}
+		isOpen := n.isOpen
+		// A cached file had this content while it was closed, so a failure to open it now does no harm.
+		if file, err := openAt(s.Root, paths[index], fileFlags, s.resolveFlags); err == nil {
+			isOpen = isOpen || isOpenForWriting(file)
+			unix.Close(file)
+		}
+		if isOpen {
+			return apierror.New(apierror.Busy, "%q is open for writing: close it, or commit with --allow-open-files", paths[index])
+		}
+		return nil
+	})
+}

@@ -1,0 +1,105 @@
+// Package snapshot defines how a generation is shown at a directory, and holds
+// what the backends share: capturing a directory's content, writing a tree, and
+// opening a caller's path safely. Package backends selects an implementation.
+//
+// Runs are untrusted. Every access to their files is relative to a directory
+// descriptor and never follows a symbolic link.
+package snapshot
+
+import (
+	"context"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+)
+
+// Base is a generation whose chunks are in the cache. Its methods are safe for concurrent use.
+type Base interface {
+	WorkspaceID() id.Workspace
+	Tree() manifest.Tree
+	// ReadChunk returns the verified content of a chunk, and fetches it if necessary.
+	ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error)
+	// LocateChunkFile returns the position of a local chunk. Chunks start at
+	// multiples of 4096 and are padded with zeros. A segment's path is never reused.
+	LocateChunkFile(hash chunk.Hash) (segmentPath string, offset int64, ok bool)
+	// HasSegmentFile reports whether a new mount of this base may read from the segment.
+	HasSegmentFile(segmentPath string) bool
+	// MarkRemounted reports that a recovered mount no longer reads from the segments of its first mount.
+	MarkRemounted()
+}
+
+// ChunkReader returns the verified content of entry.Chunks[index]. The result may alias buffer.
+type ChunkReader func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error)
+
+// Spec describes a mount.
+type Spec struct {
+	ID id.Mount
+	// Target is an absolute path without symbolic links (see ResolvePath). It must be absent or an empty directory.
+	Target string
+	// Base must stay open until Unmount succeeds.
+	Base           Base
+	ReadOnly, Lazy bool
+	// UID and GID own every file. The root has mode 0700, which keeps other users out.
+	UID, GID uint32
+	// Caller must be permitted to use Target.
+	Caller Credentials
+
+	// Changes are applied on top of Base before the mount is published.
+	Changes []manifest.Entry
+	// ReadChunk supplies the content of the files in Changes.
+	ReadChunk ChunkReader
+	// Replaces is the mount that now occupies Target, or nil. Mount then fails as
+	// Unmount would and changes nothing, or ends Replaces and takes its place.
+	// After a crash during the call, Recover succeeds for exactly one of the two.
+	Replaces Mount
+	// CheckReplaced is the check that Unmount would take for Replaces.
+	CheckReplaced func(*Capture) error
+}
+
+// Backend creates mounts. The caller serializes the calls that concern one target.
+type Backend interface {
+	Name() string
+	// Mount publishes the snapshot atomically. A failure leaves nothing at the target.
+	Mount(ctx context.Context, spec Spec) (Mount, error)
+	// Recover resumes a mount of an earlier process, with its changes, also after
+	// a reboot. It returns not_found if the mount was never published or has ended.
+	Recover(ctx context.Context, spec Spec) (Mount, error)
+	// RemoveUnrecovered removes the mounts of earlier processes for which Recover
+	// was not called. It keeps and logs those that may hold changes.
+	RemoveUnrecovered() error
+	// RetireSegment drops the cached layers that read from a segment.
+	RetireSegment(segmentPath string)
+	// Close stops the background work. Mounts stay in place.
+	Close() error
+}
+
+// Mount is a published snapshot.
+type Mount interface {
+	// Capture returns the content that the mount had at one instant (I6), or busy.
+	Capture(ctx context.Context, options CaptureOptions) (*Capture, error)
+	// Unmount ends the mount, or returns busy while a process or sandbox uses it.
+	// Unless check is nil, it is called, possibly twice, with the content after
+	// writers were shut out, and its error leaves the mount in place. Unmount closes that capture.
+	Unmount(ctx context.Context, check func(*Capture) error) error
+}
+
+// CaptureOptions adjusts a capture.
+type CaptureOptions struct {
+	// Saved is the content that needs no saving; nil means the base. Only a file
+	// that differs from it makes the capture busy by being open for writing.
+	Saved *manifest.Tree
+	// Exclude is called concurrently for paths that the base lacks. If it returns
+	// true, the path is not read, and is listed in Skipped instead of Tree.
+	Exclude func(path string, isDirectory bool) bool
+	// AllowOpenFiles captures files that are open for writing as they are.
+	AllowOpenFiles bool
+	// SinglePass gives up atomicity, so that a running writer does not make the
+	// capture busy. The result is fit for display, not for a commit.
+	SinglePass bool
+}
+
+// Skipped is a path that a capture left out.
+type Skipped struct {
+	Path, Reason string
+}

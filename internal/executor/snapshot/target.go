@@ -1,0 +1,138 @@
+package snapshot
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// ResolvePath resolves the symbolic links in an absolute path, whose last names need not exist.
+// The result is later opened without following links, so one that appears in between is an error.
+func ResolvePath(path string, caller Credentials) (string, error) {
+	if !filepath.IsAbs(path) {
+		return "", apierror.New(apierror.InvalidArgument, "path %q is not absolute", path)
+	}
+	var resolved string
+	err := caller.run(func() (err error) {
+		for existing, missing := filepath.Clean(path), ""; ; {
+			if resolved, err = filepath.EvalSymlinks(existing); !errors.Is(err, fs.ErrNotExist) {
+				resolved = filepath.Join(resolved, missing)
+				return err
+			}
+			existing, missing = filepath.Dir(existing), filepath.Join(filepath.Base(existing), missing)
+		}
+	})
+	if err != nil {
+		return "", NewPathError("resolve", path, err)
+	}
+	return resolved, nil
+}
+
+// Target is the path of a mount, held by its parent so that later changes to the path have no effect.
+type Target struct {
+	Path, Name string
+	// Parent is an O_PATH descriptor.
+	Parent int
+}
+
+// OpenTarget opens the parent of path as the caller, and creates it if create is set.
+func OpenTarget(path string, caller Credentials, create bool) (*Target, error) {
+	if !filepath.IsAbs(path) || path != filepath.Clean(path) || path == "/" {
+		return nil, apierror.New(apierror.InvalidArgument, "mount path %q must be absolute, normalized and not the root", path)
+	}
+	target := &Target{Path: path, Name: filepath.Base(path)}
+	err := caller.run(func() (err error) {
+		target.Parent, err = openDirectoryPath(filepath.Dir(path), create)
+		return err
+	})
+	if err != nil {
+		return nil, NewPathError("open the parent of", path, err)
+	}
+	return target, nil
+}
+
+func openDirectoryPath(path string, create bool) (int, error) {
+	directory, err := openAt(unix.AT_FDCWD, path, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if !create || !errors.Is(err, unix.ENOENT) {
+		return directory, err
+	}
+	parent, err := openDirectoryPath(filepath.Dir(path), true)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(parent)
+	if err := unix.Mkdirat(parent, filepath.Base(path), 0o755); err != nil && !errors.Is(err, unix.EEXIST) {
+		return -1, err
+	}
+	return openAt(parent, filepath.Base(path), unix.O_PATH|unix.O_DIRECTORY, 0)
+}
+
+// Claim creates the directory as the caller, or checks that it is empty and that
+// the caller may cover it. It returns an open descriptor of the directory.
+func (t *Target) Claim(caller Credentials) (directory int, isCreated bool, err error) {
+	err = caller.run(func() error {
+		err := unix.Mkdirat(t.Parent, t.Name, 0o700)
+		if isCreated = err == nil; !isCreated && !errors.Is(err, unix.EEXIST) {
+			return err
+		}
+		if directory, err = openAt(t.Parent, t.Name, directoryFlags, 0); err != nil {
+			return err
+		}
+		if err = checkCoverable(directory, caller); err != nil {
+			unix.Close(directory)
+		}
+		return err
+	})
+	if err != nil {
+		return -1, false, NewPathError("mount at", t.Path, err)
+	}
+	return directory, isCreated, nil
+}
+
+func checkCoverable(directory int, caller Credentials) error {
+	var stat unix.Statx_t
+	var fileSystem unix.Statfs_t
+	names, err := readNames(directory)
+	if err = errors.Join(err, unix.Statx(directory, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &stat), unix.Fstatfs(directory, &fileSystem)); err != nil {
+		return err
+	}
+	switch {
+	case len(names) > 0:
+		return unix.ENOTEMPTY
+	case stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC:
+		return apierror.New(apierror.InvalidArgument, "the directory is already an overlay mount")
+	case caller.UID == 0 || stat.Uid == caller.UID:
+		return nil
+	case stat.Mode&unix.S_ISVTX != 0:
+		return unix.EPERM // A directory like /tmp is writable, but not the caller's to cover.
+	default:
+		return unix.Faccessat2(directory, "", unix.W_OK, unix.AT_EMPTY_PATH|unix.AT_EACCESS)
+	}
+}
+
+// Open returns an O_PATH descriptor of what the target's path now names.
+func (t *Target) Open() (int, error) { return openDirectoryPath(t.Path, false) }
+
+// RemoveDirectory removes the directory if it is empty.
+func (t *Target) RemoveDirectory() { _ = unix.Unlinkat(t.Parent, t.Name, unix.AT_REMOVEDIR) }
+
+// Close releases the parent.
+func (t *Target) Close() { unix.Close(t.Parent) }
+
+// NewMissingError reports that the target no longer shows its mount.
+func (t *Target) NewMissingError() error {
+	return apierror.New(apierror.NotFound, "%q no longer shows its mount: it was unmounted, moved or removed by another program", t.Path)
+}
+
+// CheckOwner returns an error unless this process can create files with the owner of spec.
+func (s Spec) CheckOwner() error {
+	if uid := os.Geteuid(); uid != 0 && uid != int(s.UID) {
+		return apierror.New(apierror.PermissionDenied, "an executor with user ID %d cannot give files to user ID %d", uid, s.UID)
+	}
+	return nil
+}

@@ -1,0 +1,286 @@
+package snapshot
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/progress"
+)
+
+// node is what one pass saw at a path.
+type node struct {
+	name    string
+	version fileVersion
+	// kind is Absent for a whiteout and for a skipped path.
+	kind       manifest.Kind
+	skipReason string
+	chunks     []chunk.Hash
+	target     string
+	// children is sorted by name.
+	children []node
+	// isOpen marks a file that was open for writing when it was hashed.
+	isOpen bool
+	// isCached marks a file whose chunks came from the stat cache.
+	isCached bool
+	// isCacheable marks a file that was just hashed, and whose version identifies that content.
+	isCacheable bool
+
+	// The remaining fields are the overlayfs attributes of an upper directory.
+	redirect             string
+	isOpaque, isMetacopy bool
+}
+
+func (n *node) findChild(name string) *node {
+	if index, ok := slices.BinarySearchFunc(n.children, name, func(child node, name string) int { return strings.Compare(child.name, name) }); ok {
+		return &n.children[index]
+	}
+	return nil
+}
+
+func (n *node) findDescendant(path string) *node {
+	for name := range strings.SplitSeq(path, "/") {
+		if n = n.findChild(name); n == nil {
+			break
+		}
+	}
+	return n
+}
+
+// hasLocalData reports whether the node is a file whose content is in the scanned directory.
+func (n *node) hasLocalData() bool { return n != nil && n.kind == manifest.File && !n.isMetacopy }
+
+// changedError reports that a path was modified while it was read.
+type changedError struct{ path string }
+
+func (e changedError) Error() string { return "path changed: " + e.path }
+
+// walker makes one pass over a Scanner's directory.
+type walker struct {
+	*Scanner
+	*workers
+	options   CaptureOptions
+	nodeCount atomic.Int64
+	byteCount atomic.Int64
+}
+
+func (w *walker) walkRoot() (*node, error) {
+	root := &node{kind: manifest.Directory}
+	return root, w.walkNode(w.Root, ".", "", root)
+}
+
+// walkNode fills n with what is at name in parent.
+func (w *walker) walkNode(parent int, name, path string, n *node) error {
+	err := w.readNode(parent, name, path, n)
+	errno, isErrno := err.(unix.Errno) //nolint:errorlint // A wrapped errno comes from a descendant, and is already classified.
+	switch {
+	case !isErrno && !errors.Is(err, io.ErrUnexpectedEOF):
+		return err
+	case isErrno && errno == unix.EXDEV:
+		return apierror.New(apierror.Busy, "another file system is mounted at %q", path)
+	case isErrno && !isReplacementError(errno):
+		return NewPathError("read", path, errno)
+	case w.options.SinglePass && path != "":
+		*n = node{name: n.name, skipReason: "changed while it was read"}
+		return nil
+	default:
+		return changedError{path}
+	}
+}
+
+// isReplacementError reports whether a path that was just listed can fail so because it was removed or replaced.
+func isReplacementError(errno unix.Errno) bool {
+	return slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.EISDIR, unix.ENXIO, unix.EINVAL, unix.ESPIPE, unix.EAGAIN}, errno)
+}
+
+var specialFileReasons = map[uint32]string{unix.S_IFSOCK: "socket", unix.S_IFIFO: "FIFO", unix.S_IFCHR: "character device", unix.S_IFBLK: "block device"}
+
+func (w *walker) readNode(parent int, name, path string, n *node) error {
+	var stat unix.Stat_t
+	if err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return err
+	}
+	fileType := stat.Mode & unix.S_IFMT
+	switch {
+	case w.IsUpper && fileType == unix.S_IFCHR && stat.Rdev == 0:
+		return nil
+	case w.options.Exclude != nil && path != "" && !w.baseTree.Get(path).Exists() && w.options.Exclude(path, fileType == unix.S_IFDIR):
+		n.skipReason = "excluded"
+		return nil
+	case len(path) > manifest.MaxPathBytes:
+		return manifest.ValidatePath(path)
+	}
+	n.version = newFileVersion(&stat)
+	if fileType == unix.S_IFREG {
+		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil {
+			return err
+		}
+		if n.chunks, n.isCached = w.cache[n.version]; n.isCached {
+			n.kind = manifest.File
+			return nil
+		}
+	}
+	waitUntilSettled(n.version.changedNanos, w.isMultigrain && stat.Dev == w.device)
+	switch fileType {
+	case unix.S_IFDIR:
+		n.kind = manifest.Directory
+		return w.withOpenNode(parent, name, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n) })
+	case unix.S_IFREG:
+		n.kind = manifest.File
+		return w.withOpenNode(parent, name, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, n) })
+	case unix.S_IFLNK:
+		var buffer [manifest.MaxPathBytes + 1]byte
+		length, err := unix.Readlinkat(parent, name, buffer[:])
+		n.kind, n.target = manifest.Symlink, string(buffer[:max(length, 0)])
+		return err
+	default:
+		n.skipReason = specialFileReasons[fileType]
+		return nil
+	}
+}
+
+// withOpenNode calls function with a descriptor of n and its overlayfs attributes read.
+func (w *walker) withOpenNode(parent int, name string, n *node, flags int, permission uint32, function func(descriptor int) error) (err error) {
+	var descriptor int
+	if w.mayChangeModes && n.version.mode&permission != permission {
+		var restoreMode func() error
+		if descriptor, restoreMode, err = openWithPermission(parent, name, flags, permission); err != nil {
+			return err
+		}
+		// Changing the mode changes the ctime, so only the content can tell whether two passes agree.
+		n.version.changedNanos = 0
+		defer func() {
+			if restoreErr := restoreMode(); err == nil {
+				err = restoreErr
+			}
+		}()
+	} else if descriptor, err = openAt(parent, name, flags, w.resolveFlags); err != nil {
+		return err
+	}
+	defer unix.Close(descriptor)
+	if w.IsUpper {
+		if err := readOverlayAttributes(descriptor, n); err != nil {
+			return err
+		}
+	}
+	return function(descriptor)
+}
+
+func (w *walker) readDirectory(directory int, path string, n *node) error {
+	names, err := readNames(directory)
+	if err != nil {
+		return err
+	}
+	// An upper directory can hold a whiteout for each entry of the base.
+	if err := manifest.ValidateTotals(w.nodeCount.Add(int64(len(names)))-int64(w.baseTree.Len()), 0); err != nil {
+		return err
+	}
+	n.children = make([]node, len(names))
+	prefix := manifest.GetPrefix(path)
+	return w.forEach(len(names), func(index int) error {
+		n.children[index].name = names[index]
+		return w.walkNode(directory, names[index], prefix+names[index], &n.children[index])
+	})
+}
+
+func (w *walker) readFile(file int, n *node) error {
+	if n.isMetacopy {
+		return nil
+	}
+	// The name may have been replaced since it was examined, and the stat cache must not mix two files.
+	var stat unix.Stat_t
+	if err := unix.Fstat(file, &stat); err != nil {
+		return err
+	} else if stat.Ino != n.version.inode || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return unix.ENOENT
+	}
+	n.isOpen = isOpenForWriting(file)
+	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
+	n.chunks = entry.Chunks
+	var isTruncated atomic.Bool
+	err := w.forEach(len(entry.Chunks), func(index int) error {
+		buffer := chunkBuffers.Get().(*[chunk.MaxSize]byte)
+		defer chunkBuffers.Put(buffer)
+		data := buffer[:entry.GetChunk(index).Size]
+		if err := readChunkAt(file, index, data); errors.Is(err, io.ErrUnexpectedEOF) {
+			isTruncated.Store(true)
+		} else if err != nil {
+			return NewPathError("read", n.name, err)
+		}
+		entry.Chunks[index] = chunk.ComputeHash(data)
+		w.hashedBytes.Add(int64(len(data)))
+		progress.From(w.ctx).Add(int64(len(data)))
+		return nil
+	})
+	if err == nil && isTruncated.Load() {
+		return io.ErrUnexpectedEOF
+	}
+	n.isCacheable = err == nil && !n.isOpen && n.version.changedNanos != 0
+	return err
+}
+
+// readChunkAt fills data from the start of the chunk with the given index.
+func readChunkAt(file, index int, data []byte) error {
+	for offset := int64(index) * chunk.MaxSize; len(data) > 0; {
+		length, err := unix.Pread(file, data, offset)
+		if err != nil {
+			return err
+		} else if length == 0 {
+			return io.ErrUnexpectedEOF
+		}
+		data, offset = data[length:], offset+int64(length)
+	}
+	return nil
+}
+
+// readOverlayAttributes decodes the attributes that overlayfs keeps on upper files. A run cannot
+// forge them: overlayfs refuses or escapes these names, and the upper directory is out of its reach.
+func readOverlayAttributes(descriptor int, n *node) error {
+	var buffer [manifest.MaxPathBytes + 1]byte
+	var firstErr error
+	getAttribute := func(name string) (string, bool) {
+		length, err := unix.Fgetxattr(descriptor, name, buffer[:])
+		if err != nil && !errors.Is(err, unix.ENODATA) {
+			firstErr = err
+		}
+		return string(buffer[:max(length, 0)]), err == nil
+	}
+	if n.kind == manifest.File {
+		if _, n.isMetacopy = getAttribute("trusted.overlay.metacopy"); !n.isMetacopy {
+			return firstErr
+		}
+	} else if value, _ := getAttribute("trusted.overlay.opaque"); value == "y" {
+		n.isOpaque = true
+		return firstErr
+	}
+	n.redirect, _ = getAttribute("trusted.overlay.redirect")
+	return firstErr
+}
+
+// findDifference returns a path at which two passes disagree.
+func findDifference(first, second *node, allowOpenFiles bool) (path string, found bool) {
+	if allowOpenFiles && (first.isOpen || second.isOpen) && first.version.inode == second.version.inode {
+		return "", false
+	}
+	for index := range max(len(first.children), len(second.children)) {
+		switch {
+		case index == len(first.children):
+			return second.children[index].name, true
+		case index == len(second.children):
+			return first.children[index].name, true
+		case first.children[index].name != second.children[index].name:
+			return min(first.children[index].name, second.children[index].name), true
+		}
+		if path, found := findDifference(&first.children[index], &second.children[index], allowOpenFiles); found {
+			return strings.TrimSuffix(first.children[index].name+"/"+path, "/"), true
+		}
+	}
+	return "", first.version != second.version || first.skipReason != second.skipReason || !slices.Equal(first.chunks, second.chunks)
+}

@@ -1,0 +1,70 @@
+package snapshot
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quillfern/snapws/internal/chunk"
+)
+
+// maxWorkerCount is where a file system's locks stop more threads from helping.
+const maxWorkerCount = 16
+
+var chunkBuffers = sync.Pool{New: func() any { return new([chunk.MaxSize]byte) }}
+
+// workers runs the nested loops of a tree traversal in parallel, and stops them all at the first error.
+// An errgroup does not fit, because its limit would count the workers that only wait for an inner loop.
+type workers struct {
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	credentials Credentials
+	idleCount   atomic.Int32
+}
+
+// runWorkers calls function, and gives it and every worker the credentials.
+func runWorkers(ctx context.Context, credentials Credentials, function func(*workers) error) error {
+	w := &workers{credentials: credentials}
+	w.ctx, w.cancel = context.WithCancelCause(ctx)
+	defer w.cancel(nil)
+	w.idleCount.Store(int32(min(runtime.GOMAXPROCS(0), maxWorkerCount) - 1))
+	return credentials.run(func() error { return function(w) })
+}
+
+// forEach calls function for each index below count, and returns when all calls have.
+func (w *workers) forEach(count int, function func(index int) error) error {
+	var next atomic.Int64
+	var group sync.WaitGroup
+	var work func() error
+	work = func() error {
+		for index := int(next.Add(1) - 1); index < count && w.ctx.Err() == nil; index = int(next.Add(1) - 1) {
+			if index+1 < count && w.reserveWorker() {
+				group.Go(func() {
+					defer w.idleCount.Add(1)
+					w.recordError(w.credentials.run(work))
+				})
+			}
+			if err := function(index); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	w.recordError(work())
+	w.idleCount.Add(1)
+	group.Wait()
+	w.idleCount.Add(-1)
+	return context.Cause(w.ctx)
+}
+
+func (w *workers) reserveWorker() bool {
+	count := w.idleCount.Load()
+	return count > 0 && w.idleCount.CompareAndSwap(count, count-1)
+}
+
+func (w *workers) recordError(err error) {
+	if err != nil {
+		w.cancel(err)
+	}
+}
