@@ -35,12 +35,14 @@ type Command struct {
 	IssuedClock int64 `protobuf:"varint,2,opt,name=issued_clock,json=issuedClock,proto3" json:"issued_clock,omitempty"`
 	// The user's --request-id, scoped to the kind of operation and the workspace.
 	RequestKey string `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	// The leader sets the next three fields.
+	// The leader sets the next four fields.
 	// The sender's certificate name. Each executor has one session.
 	Session    string `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
 	WallTimeNs int64  `protobuf:"varint,5,opt,name=wall_time_ns,json=wallTimeNs,proto3" json:"wall_time_ns,omitempty"`
 	// Advances the log clock.
 	ElapsedNs int64 `protobuf:"varint,6,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
+	// A check before the proposal failed. Apply refuses with this error, unless the request already has a result.
+	Rejection *Error `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_OpenMount
@@ -136,6 +138,13 @@ func (x *Command) GetElapsedNs() int64 {
 		return x.ElapsedNs
 	}
 	return 0
+}
+
+func (x *Command) GetRejection() *Error {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -2014,7 +2023,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xb7\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xe7\n" +
 	"\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
@@ -2026,7 +2035,8 @@ const file_command_proto_rawDesc = "" +
 	"\fwall_time_ns\x18\x05 \x01(\x03R\n" +
 	"wallTimeNs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ns\x18\x06 \x01(\x03R\telapsedNs\x125\n" +
+	"elapsed_ns\x18\x06 \x01(\x03R\telapsedNs\x12.\n" +
+	"\trejection\x18\a \x01(\v2\x10.snapws.v1.ErrorR\trejection\x125\n" +
 	"\n" +
 	"open_mount\x18\n" +
 	" \x01(\v2\x14.snapws.v1.OpenMountH\x00R\topenMount\x12;\n" +
@@ -2235,48 +2245,49 @@ var file_command_proto_goTypes = []any{
 	(*CompactionDebt)(nil),    // 33: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
-	2,  // 0: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
-	3,  // 1: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
-	4,  // 2: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
-	9,  // 3: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
-	10, // 4: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
-	12, // 5: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
-	13, // 6: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
-	14, // 7: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
-	15, // 8: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
-	16, // 9: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
-	17, // 10: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
-	18, // 11: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
-	19, // 12: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
-	20, // 13: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
-	21, // 14: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
-	22, // 15: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
-	23, // 16: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
-	24, // 17: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
-	26, // 18: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	27, // 19: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	28, // 20: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	25, // 21: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	29, // 22: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	5,  // 23: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	6,  // 24: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	30, // 25: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	31, // 26: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	7,  // 27: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	7,  // 28: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	11, // 29: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	8,  // 30: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	11, // 31: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	32, // 32: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	32, // 33: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	31, // 34: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	31, // 35: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	33, // 36: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
+	2,  // 1: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
+	3,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
+	4,  // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
+	9,  // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
+	10, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
+	12, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
+	13, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
+	14, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
+	15, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
+	16, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
+	17, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
+	18, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
+	19, // 13: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
+	20, // 14: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
+	21, // 15: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
+	22, // 16: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
+	23, // 17: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
+	24, // 18: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
+	26, // 19: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	27, // 20: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	28, // 21: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	25, // 22: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	29, // 23: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	5,  // 24: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	6,  // 25: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	30, // 26: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	31, // 27: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	7,  // 28: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	7,  // 29: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	11, // 30: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	8,  // 31: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	11, // 32: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	32, // 33: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	32, // 34: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	31, // 35: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	31, // 36: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	33, // 37: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -107,7 +107,11 @@ func (t *transaction) execute(r request) *pb.Result {
 }
 
 func (t *transaction) runAtomically(r request) *pb.Result {
-	result, err := t.dispatch(r)
+	var result *pb.Result
+	err := apierror.FromProto(r.Rejection)
+	if err == nil {
+		result, err = t.dispatch(r)
+	}
 	if err != nil {
 		t.discard()
 		t.abandonStage(r)

@@ -1,0 +1,42 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+var (
+	requestDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "snapws_storage_request_duration_seconds", Help: "Latency of unary storage RPCs.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+	}, []string{"method"})
+	resultCount = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "snapws_storage_results_total", Help: "Results that this node returned as leader, by operation and error code.",
+	}, []string{"operation", "code"})
+	overloadCount = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_storage_overloads_total", Help: "Storage RPCs refused by admission control."})
+	diskFreeBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_free_bytes", Help: "Free space on the data directory's filesystem."})
+	diskSizeBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_size_bytes", Help: "Size of the data directory's filesystem."})
+)
+
+func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		start := time.Now()
+		response, err := next(ctx, request)
+		requestDuration.WithLabelValues(path.Base(request.Spec().Procedure)).Observe(time.Since(start).Seconds())
+		return response, err
+	}
+}
+
+func countResult(operation string, result *pb.Result) {
+	if !result.GetInProgress() {
+		resultCount.WithLabelValues(operation, cmp.Or(result.GetError().GetCode(), "ok")).Inc()
+	}
+}

@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/storage/consensus"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// firstInternalOperation is the lowest field number of the operations that only storage nodes propose.
+	firstInternalOperation = 100
+	// The bounds of the difference that accompanies the result of OpenMount.
+	maxCatchUpChanges     = 2048
+	maxCatchUpInlineBytes = 1 << 20
+)
+
+var operationField = (&pb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("operation")
+
+// Propose returns OutcomeUnknown if the command may be in the log. Any other error means that this call did not propose it.
+func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
+	command, sender := request.GetCommand(), transport.GetPeer(ctx)
+	operation := command.ProtoReflect().WhichOneof(operationField)
+	switch {
+	case operation == nil:
+		return nil, apierror.New(apierror.InvalidArgument, "the command has no operation that this version of snapws knows")
+	case operation.Number() >= firstInternalOperation && sender.Role != identity.Storage:
+		return nil, apierror.New(apierror.PermissionDenied, "%s %q may not propose %s", sender.Role, sender.Name, operation.Name())
+	}
+	if err := s.checkLeader(); err != nil {
+		return nil, err
+	}
+	command.Session, command.Rejection = sender.Name, nil
+	if err := s.checkContent(ctx, command); err != nil {
+		if apierror.From(err).Code.IsRetryable() {
+			return nil, err
+		}
+		// An earlier attempt may have been applied, so only the log can refuse for good (I5).
+		command.Rejection = apierror.ToProto(err)
+	}
+	finish, err := s.admitCommit(ctx, command.GetCommit())
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.appendCommand(ctx, command)
+	finish()
+	if err != nil {
+		return nil, err
+	}
+	countResult(string(operation.Name()), result)
+	response := &pb.ProposeResponse{Result: result}
+	if command.GetOpenMount() != nil && result.GetError() == nil {
+		response.CatchUp = s.readCatchUp(request, result)
+	}
+	return response, nil
+}
+
+func (s *service) checkLeader() error {
+	if s.replica.Status().IsLeader {
+		return nil
+	}
+	return s.newNotLeaderError()
+}
+
+func (s *service) newNotLeaderError() error {
+	err := apierror.New(apierror.NotLeader, "%s does not lead; a leader needs a majority of the storage nodes", s.self.Name)
+	if leaderID := s.replica.Status().LeaderID; leaderID != s.replica.nodeID {
+		err.LeaderID = leaderID
+	}
+	return err
+}
+
+// checkContent does the checks of a delta that are too costly for apply, or need pack indexes.
+func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
+	delta := state.GetDelta(command)
+	if delta == nil {
+		return nil
+	}
+	if s.isDiskFull.Load() {
+		return apierror.New(apierror.NoSpace, "the disk of storage node %s is full", s.self.Name)
+	}
+	for _, inline := range delta.GetInlineChunks() {
+		if _, _, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData()); err != nil {
+			return apierror.New(apierror.InvalidArgument, "inline chunk: %w", err)
+		}
+	}
+	if len(delta.GetPacks()) == 0 && command.GetStageDelta() == nil {
+		return nil
+	}
+	var hashes []chunk.Hash
+	var packs []*pb.Pack
+	if err := s.replica.ReadState(func(view *state.View) (err error) {
+		hashes, packs, err = view.ListPackedChunks(command)
+		return err
+	}); err != nil || len(hashes) == 0 {
+		return err
+	}
+	return s.packs.CheckPacksContain(ctx, packs, hashes)
+}
+
+// appendCommand stamps a command with the time, and returns its result.
+func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	command.WallTimeNs, command.ElapsedNs = time.Now().UnixNano(), int64(s.clock.takeElapsed(s.replica.Status().Term))
+	encoded, err := proto.Marshal(command)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "encode the command: %w", err)
+	}
+	result, err := s.replica.Propose(ctx, encoded)
+	switch {
+	case err == nil:
+		return result.(*pb.Result), nil
+	case errors.Is(err, consensus.ErrNotLeader):
+		return nil, s.newNotLeaderError()
+	case errors.Is(err, consensus.ErrOverloaded):
+		return nil, apierror.New(apierror.Busy, "%w", err)
+	case errors.Is(err, consensus.ErrTooLarge):
+		return nil, apierror.New(apierror.LimitExceeded, "%w", err)
+	default:
+		return nil, apierror.New(apierror.OutcomeUnknown, "%w", err)
+	}
+}
+
+// readCatchUp returns nil if the executor has to read the manifest itself.
+func (s *service) readCatchUp(request *pb.ProposeRequest, result *pb.Result) *pb.ManifestPage {
+	workspaceID := result.GetWorkspace().GetId()
+	if request.GetCachedGeneration() == 0 || string(request.GetCachedWorkspaceId()) != string(workspaceID) {
+		return nil
+	}
+	page, _ := queryState(s.replica, func(view *state.View) (*pb.ManifestPage, error) {
+		return view.ReadSmallDifference(&pb.ReadManifestRequest{
+			WorkspaceId: workspaceID, FromGeneration: request.GetCachedGeneration(),
+			ToGeneration: result.GetGeneration().GetGeneration(), MaxInlineBytes: maxCatchUpInlineBytes,
+		}, maxCatchUpChanges)
+	})
+	return page
+}

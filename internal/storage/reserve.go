@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReadEntriesResponse, error) {
+	read := request.GetRead()
+	reservationID, reservationErr := id.FromBytes[id.Reservation](request.GetReservationId())
+	workspaceID, workspaceErr := id.FromBytes[id.Workspace](read.GetWorkspaceId())
+	if err := errors.Join(reservationErr, workspaceErr); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
+	}
+	if len(read.GetPaths()) > state.MaxListLength {
+		return nil, apierror.New(apierror.LimitExceeded, "the reservation has %d paths, and the limit is %d", len(read.GetPaths()), state.MaxListLength)
+	}
+	if err := s.checkLeader(); err != nil {
+		return nil, err
+	}
+	paths := make([]string, len(read.GetPaths()))
+	for index, path := range read.GetPaths() {
+		paths[index] = string(path)
+	}
+	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths); err != nil {
+		return nil, err
+	}
+	// The leader has applied every commit that it acknowledged, so it needs no read barrier.
+	// A deposed leader's stale answer only costs the writer another attempt.
+	response, err := answerRead(ctx, s.replica, max(read.GetMinIndex(), 1), read, (*state.View).ReadEntries)
+	if err != nil {
+		s.reservations.Release(reservationID)
+	}
+	return response, err
+}
+
+func (s *service) ReleaseReservation(_ context.Context, request *pb.ReleaseReservationRequest) (*pb.ReleaseReservationResponse, error) {
+	reservationID, err := id.FromBytes[id.Reservation](request.GetReservationId())
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
+	}
+	s.reservations.Release(reservationID)
+	return &pb.ReleaseReservationResponse{}, s.checkLeader()
+}
+
+// admitCommit holds a commit back while it could invalidate a reservation. commit may be nil.
+// A staged commit has no changes here and is never held back, so a storm cannot starve it.
+func (s *service) admitCommit(ctx context.Context, commit *pb.Commit) (finish func(), err error) {
+	workspaceID, err := id.FromBytes[id.Workspace](commit.GetWorkspaceId())
+	if err != nil {
+		return func() {}, nil //nolint:nilerr // Not a commit, or one that apply refuses.
+	}
+	reservationID, _ := id.FromBytes[id.Reservation](commit.GetReservationId())
+	var paths []string
+	var bases []uint64
+	read := &pb.ReadEntriesRequest{WorkspaceId: commit.GetWorkspaceId()}
+	for _, change := range commit.GetPayload().GetDelta().GetChanges() {
+		// Writers that create the same directory do not conflict, so they do not take turns.
+		if entry := change.GetEntry(); manifest.Kind(entry.GetKind()) != manifest.Directory {
+			paths, read.Paths, bases = append(paths, string(entry.GetPath())), append(read.Paths, entry.GetPath()), append(bases, change.GetBaseGeneration())
+		}
+	}
+	return s.reservations.AdmitCommit(ctx, reservationID, workspaceID, paths, func() bool {
+		head, err := queryState(s.replica, func(view *state.View) (*pb.ReadEntriesResponse, error) { return view.ReadEntries(read) })
+		if err != nil {
+			return true
+		}
+		for index, base := range bases {
+			if base > 0 && head.GetEntries()[index].GetChangedGeneration() > base {
+				return true
+			}
+		}
+		return false
+	})
+}

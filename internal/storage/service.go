@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/storage/packstore"
+	"github.com/quillfern/snapws/internal/storage/reservation"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// service implements StorageService. This file has its reads.
+type service struct {
+	pbconnect.UnimplementedStorageServiceHandler
+	config       Config
+	self         *identity.Identity
+	replica      *replica
+	packs        *packstore.Store
+	reservations *reservation.Queue
+	clock        clockSource
+	// manifestSlots bounds the whole manifests being sent.
+	manifestSlots *semaphore.Weighted
+	isDiskFull    atomic.Bool
+}
+
+func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store) *service {
+	return &service{
+		config: config, self: self, replica: local, packs: packs,
+		reservations: reservation.NewQueue(), manifestSlots: semaphore.NewWeighted(maxManifestStreams),
+	}
+}
+
+func answerRead[Request, Response any](ctx context.Context, r *replica, minIndex uint64, request *Request, read func(*state.View, *Request) (*Response, error)) (*Response, error) {
+	if err := r.waitForRead(ctx, minIndex); err != nil {
+		return nil, err
+	}
+	return queryState(r, func(view *state.View) (*Response, error) { return read(view, request) })
+}
+
+func (s *service) GetWorkspace(ctx context.Context, request *pb.GetWorkspaceRequest) (*pb.WorkspaceInfo, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).GetWorkspace)
+}
+
+func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).ListWorkspaces)
+}
+
+func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).ReadLog)
+}
+
+func (s *service) LookupRequest(ctx context.Context, request *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).LookupRequest)
+}
+
+func (s *service) ListOpenMounts(ctx context.Context, request *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
+	return answerRead(ctx, s.replica, 0, request, (*state.View).ListOpenMounts)
+}
+
+func (s *service) ReadEntries(ctx context.Context, request *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error) {
+	return answerRead(ctx, s.replica, request.GetMinIndex(), request, (*state.View).ReadEntries)
+}
+
+func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequest, stream *connect.ServerStream[pb.ManifestPage]) error {
+	if err := s.replica.waitForRead(ctx, request.GetMinIndex()); err != nil {
+		return err
+	}
+	if request.GetFromGeneration() == 0 {
+		if err := acquireCapacity(ctx, s.manifestSlots, 1); err != nil {
+			return err
+		}
+		defer s.manifestSlots.Release(1)
+	}
+	return s.replica.ReadState(func(view *state.View) error { return view.ReadManifest(request, stream.Send) })
+}
+
+func (s *service) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+	status := s.replica.Status()
+	member := redundancy.FindMember(status.Membership, s.replica.nodeID)
+	node := &pb.NodeStatus{
+		Name: s.self.Name, Zone: s.self.Zone, State: "ready",
+		Address: member.GetAddress(), AppliedIndex: status.AppliedIndex, MemberStatus: member.GetStatus(),
+	}
+	if s.checkCaughtUp() != nil {
+		node.State = "recovering"
+	}
+	return &pb.GetNodeStatusResponse{Node: node, Membership: status.Membership, LeaderId: status.LeaderID, Term: status.Term, Clock: s.replica.GetClock()}, nil
+}
+
+func (s *service) checkCaughtUp() error {
+	switch status := s.replica.Status(); {
+	case status.IsRemoved:
+		return errors.New("this node was removed from the cluster")
+	case !status.IsRecovered:
+		return errors.New("the log is catching up")
+	case !s.packs.IsRepaired():
+		return errors.New("packs are being repaired")
+	}
+	return nil
+}
+
+func (s *service) checkReady() error {
+	if err := s.checkCaughtUp(); err != nil || s.replica.Status().LeaderID != 0 {
+		return err
+	}
+	return errors.New("no leader is known")
+}

@@ -1,0 +1,112 @@
+// Package storage is the storage node: it joins the replicated log, the state
+// machine, the pack store and their background work, and serves their API.
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/storage/consensus"
+	"github.com/quillfern/snapws/internal/storage/packstore"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// The defaults of Config.
+const (
+	DefaultRetention = state.DefaultRetention
+	DefaultLeaseTTL  = state.DefaultLeaseTTL
+)
+
+// Config configures a storage node.
+type Config struct {
+	DataDirectory     string
+	IdentityDirectory string
+	ListenAddress     string
+	MetricsAddress    string
+	// Retention is how long a superseded generation stays mountable. The leader's value applies.
+	Retention time.Duration
+	// LeaseTTL is how long a silent executor keeps its pins. The leader's value applies.
+	LeaseTTL time.Duration
+	// Packs holds the pack store's optional settings. Run sets its other fields.
+	Packs packstore.Config
+}
+
+// Run runs a storage node until ctx ends or its disk fails.
+func Run(ctx context.Context, config Config) error {
+	if config.Retention < 0 || config.LeaseTTL <= 0 {
+		return apierror.New(apierror.InvalidArgument, "retention %s must not be negative, and lease TTL %s must be positive", config.Retention, config.LeaseTTL)
+	}
+	self, err := identity.Load(config.IdentityDirectory)
+	if err != nil {
+		return err
+	}
+	httpClient := transport.NewClient(self, identity.Storage)
+	client, err := storageclient.New(self, httpClient)
+	if err != nil {
+		return err
+	}
+	members := client.GetMembership().GetMembers()
+	index := slices.IndexFunc(members, func(member *pb.Member) bool { return member.GetName() == self.Name })
+	if index < 0 || self.Role != identity.Storage {
+		return apierror.New(apierror.InvalidArgument, "%q holds the identity of %s %q, which is not a listed storage node", config.IdentityDirectory, self.Role, self.Name)
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	local := &replica{nodeID: members[index].GetId(), client: client}
+	// Open locks the data directory, so it comes before anything else writes there.
+	local.Node, err = consensus.Open(consensus.Config{
+		NodeID: local.nodeID, DataDirectory: config.DataDirectory, IdentityDirectory: config.IdentityDirectory,
+		InitialMembership: client.GetMembership(), StateMachine: state.NewMachine(), Client: httpClient,
+	})
+	if err != nil {
+		return fmt.Errorf("open the log in %q: %w", config.DataDirectory, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return local.Run(ctx) })
+
+	packClient := packclient.New(httpClient, local, self.Zone)
+	config.Packs.Directory, config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = filepath.Join(config.DataDirectory, "packs"), local.nodeID, local, packClient
+	packs, err := packstore.Open(config.Packs)
+	if err != nil {
+		cancel()
+		return errors.Join(err, group.Wait())
+	}
+	api := newService(config, self, local, packs)
+
+	mux := http.NewServeMux()
+	path, handler := pbconnect.NewStorageServiceHandler(api, connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), apierror.WithInterceptor(), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
+	mux.Handle(path, limitRequestBytes(handler))
+	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, local.Handler()))
+	mux.Handle("/", packs.Handler())
+
+	group.Go(func() error { return packs.Run(ctx) })
+	group.Go(func() error { return client.Run(ctx) })
+	group.Go(func() error { return api.runLeaderDuties(ctx) })
+	group.Go(func() error { return transport.Serve(ctx, listener, self, mux) })
+	group.Go(func() error { return transport.ServeMetrics(ctx, config.MetricsAddress, api.checkReady) })
+	slog.Info("storage node started", "name", self.Name, "zone", self.Zone, "address", listener.Addr().String())
+	return group.Wait()
+}
