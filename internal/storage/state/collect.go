@@ -44,10 +44,15 @@ func (t *transaction) updateCollectionQueue(workspace *pb.WorkspaceRecord) {
 	if old != nil {
 		t.delete(makeKey(tableCollectionQueue, encodeClock(*old), workspace.Id))
 	}
-	if clock != nil {
-		t.set(makeKey(tableCollectionQueue, encodeClock(*clock), workspace.Id), nil)
-	}
 	workspace.QueuedClock = clock
+	t.touchCollectionQueue(workspace)
+}
+
+// touchCollectionQueue restarts the time after which other nodes take over the workspace's collection.
+func (t *transaction) touchCollectionQueue(workspace *pb.WorkspaceRecord) {
+	if workspace.QueuedClock != nil {
+		t.set(makeKey(tableCollectionQueue, encodeClock(*workspace.QueuedClock), workspace.Id), encodeClock(t.global.Clock))
+	}
 }
 
 // isRoot reports whether the generation is the head, tagged or pinned.
@@ -123,6 +128,7 @@ func (t *transaction) compactWorkspace(compaction *pb.CompactWorkspace) (*pb.Res
 			workspace.Name, workspace.CompactionEpoch, compaction.CompactionEpoch)
 	}
 	workspace.CompactionEpoch++
+	t.touchCollectionQueue(workspace)
 	for _, pack := range compaction.AddedPacks {
 		if err := t.addPack(workspace, pack); err != nil {
 			return nil, err
@@ -151,6 +157,7 @@ func (t *transaction) finishCollection(finish *pb.FinishCollection) (*pb.Result,
 	if err != nil {
 		return nil, err
 	}
+	t.touchCollectionQueue(workspace)
 	debt, paid := getDebt(workspace), finish.PaidDebt
 	debt.InlineCount = max(debt.InlineCount-paid.GetInlineCount(), 0)
 	debt.InlineBytes = max(debt.InlineBytes-paid.GetInlineBytes(), 0)

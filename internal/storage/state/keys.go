@@ -21,7 +21,7 @@ const (
 	tableName            table = 'N' // name -> ID of a live workspace
 	tableDeletedName     table = 'D' // name -> ID of the workspace that was deleted last
 	tableWorkspace       table = 'W' // workspace -> WorkspaceRecord
-	tableCollectionQueue table = 'C' // clock, workspace
+	tableCollectionQueue table = 'C' // clock, workspace -> when it was queued or last worked on
 	tableSession         table = 'S' // session -> SessionRecord
 	tableAcknowledgement table = 'A' // session -> AcknowledgementRecord
 	tableHolding         table = 'H' // session, NUL, mount or stage -> the log index that opened it

@@ -1,0 +1,228 @@
+// Package gc frees what no retained generation needs, and keeps each workspace
+// in a few dense packs. It runs on every storage node, concurrently with commits.
+//
+// A pass over one workspace decides on a snapshot and acts through the log:
+//
+//  1. It expires generations. From then on apply refuses new roots on them.
+//  2. It marks the chunks of the retained generations. A later commit can reuse only those.
+//  3. It prunes the rows that no retained generation needs.
+//  4. It copies live chunks into new packs, and swaps those for the old packs and inline chunks.
+//     Whatever was written after the snapshot stays.
+//
+// Pack stores delete a file once its pack has left the catalog. Every step is safe by
+// itself, so a pass can stop anywhere, and two nodes can collect one workspace at once (I7).
+package gc
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	pollInterval = 2 * time.Second
+	// takeoverDelay is how much longer each node in a workspace's rendezvous order waits than the one before.
+	takeoverDelay = time.Minute
+	// failureDelay is how long a node leaves a workspace alone after a failed pass.
+	failureDelay = 20 * time.Second
+	// idleFactor is the pause after an automatic pass, as a multiple of its duration, up to maxPause.
+	idleFactor = 3
+	maxPause   = 30 * time.Second
+	// Automatic passes on one node copy and propose at most this much.
+	copiedBytesPerSecond = 64 << 20
+	commandsPerSecond    = 100
+
+	maxDueWorkspaces = 4096
+	// maxForcedPasses bounds the concurrent passes of all Collect calls, and so their memory.
+	maxForcedPasses = 3
+	// maxForcedAttempts bounds how often Collect repeats a pass that lost to another node's or met a fault.
+	maxForcedAttempts = 8
+)
+
+var (
+	passCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "snapws_gc_passes_total", Help: "Passes over one workspace, by result: full, compaction or failed.",
+	}, []string{"result"})
+	byteCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "snapws_gc_bytes_total", Help: "Compressed bytes that collection removed or wrote, before replication.",
+	}, []string{"action"})
+	prunedCounter = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_gc_pruned_records_total", Help: "Generations, rows and summaries that collection removed.",
+	})
+)
+
+// Replica is this node's access to the replicated state.
+type Replica interface {
+	ReadIndex(ctx context.Context) (uint64, error)
+	WaitApplied(ctx context.Context, index uint64) error
+	ReadState(read func(*state.View) error) error
+	GetMembership() *pb.Membership
+	// Submit reaches the leader from any node, and repeats the command while it is in progress.
+	Submit(ctx context.Context, command *pb.Command) (*pb.Result, error)
+}
+
+// ChunkClient reads and writes chunks anywhere in the cluster, like packclient.Client.
+type ChunkClient interface {
+	ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver packclient.DeliverFunc) error
+	Upload(ctx context.Context, refs []chunk.Ref, read packclient.ReadFunc) ([]*pb.Pack, error)
+}
+
+// IndexLoader returns the indexes of packs.
+type IndexLoader interface {
+	LoadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, error)
+}
+
+// Collector collects for one storage node.
+type Collector struct {
+	nodeID  uint64
+	replica Replica
+	chunks  ChunkClient
+	indexes IndexLoader
+
+	forcedSlots *semaphore.Weighted
+	// The rest belongs to Run.
+	limits     limits
+	retryTimes *simplelru.LRU[id.Workspace, time.Time]
+}
+
+type limits struct{ copiedBytes, commands *rate.Limiter }
+
+// New returns the Collector of the member with nodeID.
+func New(nodeID uint64, replica Replica, chunks ChunkClient, indexes IndexLoader) *Collector {
+	retryTimes, _ := simplelru.NewLRU[id.Workspace, time.Time](maxDueWorkspaces, nil) // It fails only for a size below 1.
+	return &Collector{
+		nodeID: nodeID, replica: replica, chunks: chunks, indexes: indexes,
+		forcedSlots: semaphore.NewWeighted(maxForcedPasses), retryTimes: retryTimes,
+		limits: limits{rate.NewLimiter(copiedBytesPerSecond, maxSliceBytes), rate.NewLimiter(commandsPerSecond, 1)},
+	}
+}
+
+// Run collects this node's share of the workspaces as they become due, until ctx ends.
+func (c *Collector) Run(ctx context.Context) error {
+	for pause(ctx, pollInterval) {
+		var due []state.DueWorkspace
+		if err := c.replica.ReadState(func(view *state.View) (err error) {
+			due, err = view.ListDueWorkspaces(maxDueWorkspaces)
+			return err
+		}); err != nil {
+			slog.Debug("cannot read the collection queue", "error", err)
+		}
+		for _, workspace := range due {
+			if !c.isResponsible(workspace) {
+				continue
+			}
+			start := time.Now()
+			if _, err := c.runPass(ctx, workspace.ID, false); err != nil && ctx.Err() == nil {
+				slog.Warn("collection failed and will be repeated", "workspace_id", workspace.ID, "error", err)
+				c.retryTimes.Add(workspace.ID, time.Now().Add(failureDelay))
+			}
+			if !pause(ctx, min(idleFactor*time.Since(start), maxPause)) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// pause returns false if ctx ends first.
+func pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+func (c *Collector) isResponsible(workspace state.DueWorkspace) bool {
+	ranked := packclient.RankMembers(c.replica.GetMembership().GetMembers(), workspace.ID.Bytes())
+	rank := slices.IndexFunc(ranked, func(member *pb.Member) bool { return member.GetId() == c.nodeID })
+	retryTime, _ := c.retryTimes.Get(workspace.ID)
+	return rank >= 0 && workspace.Waited >= time.Duration(rank)*takeoverDelay && !time.Now().Before(retryTime)
+}
+
+// Collect runs a full pass now, without rate limits, over the named workspace or for "" over all.
+// It returns the compressed bytes that left the catalog and the inline table, net of those that it wrote.
+func (c *Collector) Collect(ctx context.Context, name string) (freedBytes int64, err error) {
+	// The Tick releases expired leases and purges deleted workspaces.
+	result, err := c.replica.Submit(ctx, &pb.Command{Operation: &pb.Command_Tick{Tick: &pb.Tick{KeepSettings: true}}})
+	if err != nil {
+		return 0, err
+	}
+	if err := c.replica.WaitApplied(ctx, result.GetIndex()); err != nil {
+		return 0, err
+	}
+	workspaces, err := c.listWorkspaces(name)
+	if err != nil {
+		return 0, err
+	}
+	var freed atomic.Int64
+	// One workspace's failure does not stop the others.
+	var group errgroup.Group
+	for _, workspace := range workspaces {
+		if err = c.forcedSlots.Acquire(ctx, 1); err != nil {
+			break
+		}
+		group.Go(func() error {
+			defer c.forcedSlots.Release(1)
+			if err := c.forcePass(ctx, id.Workspace(workspace.GetId()), &freed); err != nil {
+				return fmt.Errorf("collect workspace %q: %w", workspace.GetName(), err)
+			}
+			return nil
+		})
+	}
+	if passErr := group.Wait(); passErr != nil {
+		err = passErr
+	}
+	return max(freed.Load(), 0), err
+}
+
+func (c *Collector) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo, err error) {
+	err = c.replica.ReadState(func(view *state.View) error {
+		if name != "" {
+			workspace, err := view.GetWorkspace(&pb.GetWorkspaceRequest{Workspace: name})
+			workspaces = append(workspaces, workspace)
+			return err
+		}
+		for request := (&pb.ListWorkspacesRequest{}); ; request.After = workspaces[len(workspaces)-1].GetName() {
+			page, err := view.ListWorkspaces(request)
+			if workspaces = append(workspaces, page.GetWorkspaces()...); !page.GetMore() {
+				return err
+			}
+		}
+	})
+	return workspaces, err
+}
+
+func (c *Collector) forcePass(ctx context.Context, workspaceID id.Workspace, freed *atomic.Int64) error {
+	delays := backoff.NewExponentialBackOff()
+	delays.InitialInterval = 100 * time.Millisecond
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		freedBytes, err := c.runPass(ctx, workspaceID, true)
+		freed.Add(freedBytes)
+		return struct{}{}, err
+	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxForcedAttempts), backoff.WithMaxElapsedTime(0))
+	if err != nil {
+		// A repeated collection is harmless, whatever became of the commands of this one.
+		return apierror.New(apierror.Unavailable, "%v", err)
+	}
+	return nil
+}

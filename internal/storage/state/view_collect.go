@@ -1,0 +1,287 @@
+package state
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A full pass scans all rows of a workspace. It waits until garbage has been collectable for
+// an eighth of the retention, and at least MinCollectionDelay, so that one scan frees a lot.
+const (
+	MinCollectionDelay     = 15 * time.Second
+	collectionDelayDivisor = 8
+)
+
+// maxGarbageCount bounds the generations or keys that one scan lists.
+const maxGarbageCount = 1 << 20
+
+func getFullPassClock(global *pb.GlobalRecord, garbageClock int64) int64 {
+	return garbageClock + global.RetentionNs + max(global.RetentionNs/collectionDelayDivisor, int64(MinCollectionDelay))
+}
+
+// DueWorkspace is a workspace that needs collection or compaction.
+type DueWorkspace struct {
+	ID id.Workspace
+	// Waited is how long it has been due without progress.
+	Waited time.Duration
+}
+
+// ListDueWorkspaces reads nothing about the workspaces that are not due.
+func (v *View) ListDueWorkspaces(limit int) (due []DueWorkspace, err error) {
+	defer catchFailure(&err)
+	global := v.getGlobal()
+	for suffix, touchedClock := range v.scan(makeKey(tableCollectionQueue), nil) {
+		dueClock := max(getFullPassClock(global, decodeClock(suffix)), decodeClock(touchedClock))
+		if dueClock > global.Clock || len(due) == limit {
+			break
+		}
+		due = append(due, DueWorkspace{ID: id.Workspace(suffix[8:]), Waited: time.Duration(global.Clock - dueClock)})
+	}
+	return due, nil
+}
+
+// Expiry is the first step of a pass.
+type Expiry struct {
+	// Generations can be expired.
+	Generations []uint64
+	// Finish ends the pass, and says whether it is a full one.
+	Finish *pb.FinishCollection
+	// IsIdle means that Finish would change nothing.
+	IsIdle bool
+}
+
+// PlanExpiry plans a full pass if one is due or isForced, and otherwise a pass that only compacts.
+func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	if err != nil {
+		return Expiry{}, err
+	}
+	global, debt := v.getGlobal(), getDebt(workspace)
+	finish := &pb.FinishCollection{
+		WorkspaceId: workspace.Id, SnapshotIndex: global.Index, SnapshotClock: global.Clock, PaidDebt: debt,
+		IsFull: isForced || workspace.GarbageClock != nil && getFullPassClock(global, *workspace.GarbageClock) <= global.Clock,
+	}
+	expiry := Expiry{Finish: finish, IsIdle: workspace.QueuedClock == nil && debt.InlineCount+debt.PackCount == 0}
+	if !finish.IsFull {
+		return expiry, nil
+	}
+	for _, value := range v.scan(makeKey(tableGeneration, workspace.Id), nil) {
+		record := decodeRecord[pb.GenerationRecord](value)
+		if v.isRoot(workspace, record) {
+			continue
+		}
+		clock := v.getSupersededClock(workspace, record.Info.Generation)
+		if clock+global.RetentionNs > global.Clock || len(expiry.Generations) == maxGarbageCount {
+			finish.GarbageClock, expiry.IsIdle = &clock, false
+			break
+		}
+		expiry.Generations = append(expiry.Generations, record.Info.Generation)
+	}
+	return expiry, nil
+}
+
+// Inventory lists the packs and inline chunks that a compaction may replace:
+// those written before SweepIndex, and so before every open stage.
+type Inventory struct {
+	Index           uint64
+	SweepIndex      uint64
+	CompactionEpoch uint64
+	Packs           []*pb.PackRecord
+	InlineChunks    []InlineChunk
+}
+
+// InlineChunk describes a chunk that is stored in the replicated state.
+type InlineChunk struct {
+	chunk.Ref
+	EncodedSize int
+}
+
+// ReadInventory returns what a CompactWorkspace that is based on this view may remove.
+func (v *View) ReadInventory(workspaceID id.Workspace) (_ *Inventory, err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	index := v.getGlobal().Index
+	inventory := &Inventory{Index: index, SweepIndex: index + 1, CompactionEpoch: workspace.CompactionEpoch}
+	if len(workspace.Stages) > 0 {
+		inventory.SweepIndex = workspace.Stages[0].Number
+	}
+	for packID, writtenIndex := range v.scan(makeKey(tablePackReference, workspace.Id), nil) {
+		if decodeNumber(writtenIndex) < inventory.SweepIndex {
+			inventory.Packs = append(inventory.Packs, v.getPack(packID))
+		}
+	}
+	buffer := make([]byte, chunk.MaxSize)
+	for hash, value := range v.scan(makeKey(tableInlineChunk, workspace.Id), nil) {
+		if decodeNumber(value) < inventory.SweepIndex {
+			data, err := chunk.Decode(buffer, value[8:])
+			abortOnError(err)
+			inventory.InlineChunks = append(inventory.InlineChunks, InlineChunk{chunk.Ref{Hash: chunk.Hash(hash), Size: len(data)}, len(value) - 8})
+		}
+	}
+	return inventory, nil
+}
+
+// A MarkFunc receives a chunk that a retained generation references. The head's chunks arrive in path order.
+type MarkFunc = func(hash chunk.Hash, isInHead bool)
+
+func markRow(record *pb.RowRecord, isInHead bool, mark MarkFunc) {
+	for hash := range slices.Chunk(record.GetEntry().GetChunks(), chunk.HashSize) {
+		mark(chunk.Hash(hash), isInHead)
+	}
+}
+
+// MarkHead marks the chunks of the head alone. Its cost does not depend on the history.
+func (v *View) MarkHead(ctx context.Context, workspaceID id.Workspace, mark MarkFunc) (err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	if err != nil {
+		return err
+	}
+	rows := v.openRows(workspace)
+	defer rows.close()
+	for path := range rows.scanPaths(nil) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		version, _ := rows.advance(path, workspace.Head)
+		markRow(version.RowRecord, true, mark)
+	}
+	return nil
+}
+
+// Garbage lists the records that no retained generation needs.
+type Garbage struct {
+	// Keys are for PruneRecords, and must be pruned in this order: a tombstone after the
+	// rows that it hides, and a publication after the records that depend on it.
+	Keys             [][]byte
+	OldestGeneration uint64
+	// IsTruncated means that Keys is only a prefix of the garbage.
+	IsTruncated bool
+}
+
+func (g *Garbage) add(t table, suffix []byte) {
+	if g.IsTruncated = len(g.Keys) == maxGarbageCount; !g.IsTruncated {
+		g.Keys = append(g.Keys, slices.Concat([]byte{byte(t)}, suffix))
+	}
+}
+
+// A marker scans all records of one workspace.
+type marker struct {
+	*rowReader
+	Garbage
+	mark MarkFunc
+	// retained is sorted.
+	retained []uint64
+	// usedStages holds the stages that have a row that stays.
+	usedStages map[uint64]bool
+}
+
+// MarkRetained marks the chunks of all retained generations, and returns the records that they do not need.
+func (v *View) MarkRetained(ctx context.Context, workspaceID id.Workspace, mark MarkFunc) (_ *Garbage, err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	m := &marker{rowReader: v.openRows(workspace), mark: mark, usedStages: map[uint64]bool{}}
+	defer m.close()
+	for generation := range v.scan(makeKey(tableGeneration, workspace.Id), nil) {
+		m.retained = append(m.retained, decodeNumber(generation))
+	}
+	m.OldestGeneration = m.retained[0]
+	for path := range m.scanPaths(nil) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		m.sweepVersions(m.markVersions(path))
+	}
+	for directory, value := range v.scan(makeKey(tableSummary, workspace.Id), nil) {
+		summary := decodeRecord[pb.SummaryRecord](value)
+		if summary.PendingStage != 0 && !m.isPublishing(summary.PendingStage) || isSummaryObsolete(summary, m.OldestGeneration) {
+			m.add(tableSummary, directory)
+		}
+	}
+	for suffix := range v.scan(makeKey(tableChangeList, workspace.Id), nil) {
+		if stageNumber := decodeNumber(suffix); !m.isPublishing(stageNumber) && !m.isRetained(m.getPublishedGeneration(stageNumber)) {
+			m.add(tableChangeList, suffix)
+		}
+	}
+	for suffix := range v.scan(makeKey(tablePublication, workspace.Id), nil) {
+		if stageNumber := decodeNumber(suffix); !m.usedStages[stageNumber] && !m.isRetained(m.getPublishedGeneration(stageNumber)) {
+			m.add(tablePublication, suffix)
+		}
+	}
+	return &m.Garbage, nil
+}
+
+func (m *marker) isPublishing(stageNumber uint64) bool {
+	return stageNumber == getPublishingStage(m.workspace).GetNumber()
+}
+
+func (m *marker) isRetained(generation uint64) bool {
+	return m.hasRetainedBetween(generation, generation+1)
+}
+
+// hasRetainedBetween reports whether a retained generation is at least first and below end.
+func (m *marker) hasRetainedBetween(first, end uint64) bool {
+	index, _ := slices.BinarySearch(m.retained, first)
+	return index < len(m.retained) && m.retained[index] < end
+}
+
+type markedVersion struct {
+	keySuffix   []byte
+	stageNumber uint64
+	// isVisible means that a retained generation has this version.
+	isVisible bool
+	// isOptional marks a visible tombstone whose only purpose is to hide older rows.
+	isOptional bool
+}
+
+// markVersions reads the rows of the path at the iterator, newest first, except those of the stage that is being published.
+func (m *marker) markVersions(path string) (versions []markedVersion) {
+	for end := uint64(newestGeneration); m.isAtPath(path); m.step() {
+		suffix := m.iterator.Key()[rowPathOffset:]
+		_, generation, stageNumber := parseRowKey(suffix)
+		if stageNumber != 0 {
+			if m.isPublishing(stageNumber) {
+				continue
+			}
+			generation = m.getPublishedGeneration(stageNumber)
+		}
+		version := markedVersion{keySuffix: bytes.Clone(suffix), stageNumber: stageNumber}
+		if record := decodeRecord[pb.RowRecord](getValue(m.iterator)); generation != 0 && !record.IsGuard {
+			isNewest := end == newestGeneration
+			if version.isVisible = m.hasRetainedBetween(generation, end); version.isVisible {
+				markRow(record, isNewest, m.mark)
+			}
+			// A mount of a generation before the newest tombstone must still conflict with it.
+			version.isOptional = row{RowRecord: record}.getKind() == manifest.Absent && !m.isRetained(generation) &&
+				(!isNewest || generation < m.OldestGeneration)
+			end = generation
+		}
+		versions = append(versions, version)
+	}
+	return versions
+}
+
+func (m *marker) sweepVersions(versions []markedVersion) {
+	hasOlderRow := false
+	for _, version := range slices.Backward(versions) {
+		if version.isVisible && (hasOlderRow || !version.isOptional) {
+			hasOlderRow, m.usedStages[version.stageNumber] = true, true
+		} else {
+			m.add(tableRow, version.keySuffix)
+		}
+	}
+}
