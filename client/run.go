@@ -200,11 +200,16 @@ func (r *run) discardKeptMount(ctx context.Context) {
 	}
 }
 
-// unmountTimeout bounds clean-up, which also runs after the caller's context has ended.
-const unmountTimeout = time.Minute
+// lateUnmountTimeout bounds clean-up after the caller's context has ended.
+const lateUnmountTimeout = 2 * time.Second
 
 func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cmp.Or(r.options.Timeout, unmountTimeout))
+	var cancel context.CancelFunc
+	if ctx.Err() == nil {
+		ctx, cancel = r.applyTimeout(ctx)
+	} else {
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), lateUnmountTimeout)
+	}
 	defer cancel()
 	if err := r.client.Unmount(ctx, path, options); err != nil {
 		return err

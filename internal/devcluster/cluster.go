@@ -291,3 +291,8 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	return nil
 }
+
+// GetFirstSocket returns the socket of the first executor of the cluster in directory, without reading cluster.json.
+func GetFirstSocket(directory string) string {
+	return newNode(directory, identity.Executor, 0, 0, 0).Socket
+}

@@ -1,0 +1,171 @@
+// Package cli is the command line: commands, their output and their exit codes.
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/runner"
+)
+
+// app holds the global flags and the output state of one invocation.
+type app struct {
+	json    bool
+	socket  string
+	timeout time.Duration
+	// accepted is set once the command line has been parsed. Any error before that is a usage error.
+	accepted bool
+	progress progressBar
+}
+
+// Main runs the command in os.Args, and returns its exit code.
+func Main() int {
+	runner.RunHelper()
+	a := &app{}
+	command, err := a.newRootCommand().ExecuteContextC(newSignalContext())
+	if err == nil {
+		return 0
+	}
+	if !a.accepted {
+		// Parsing may have stopped before it reached --json.
+		arguments := os.Args[1:]
+		if end := slices.Index(arguments, "--"); end >= 0 {
+			arguments = arguments[:end]
+		}
+		a.json = a.json || slices.Contains(arguments, "--json") || slices.Contains(arguments, "--json=true")
+		err = newUsageError("%w", err)
+	}
+	return a.reportError(command, err)
+}
+
+// newSignalContext returns a context that the first termination signal cancels. A second one ends the process.
+func newSignalContext() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+	go func() {
+		received := <-signals
+		signal.Stop(signals)
+		cancel(runner.Interrupt{Signal: received.(syscall.Signal)})
+	}()
+	return ctx
+}
+
+func newUsageError(format string, arguments ...any) error {
+	return apierror.New(apierror.Usage, format, arguments...)
+}
+
+func (a *app) newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := newGroupCommand("snapws", "Exact private snapshots of shared workspaces, with conditional commits")
+	root.Long = `snapws gives each run an exact, private snapshot of a shared workspace, and
+commits the run's changes as a new generation unless they conflict.
+
+Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
+76 outcome unknown, commit again to learn it.`
+	root.Example = `  snapws dev up --detach
+  snapws create notes --from ./notes
+  snapws run notes -- sh -c 'date >> log.txt'
+  snapws log notes`
+	root.SilenceErrors, root.SilenceUsage = true, true
+	flags := root.PersistentFlags()
+	flags.BoolVar(&a.json, "json", false, "print one JSON object on standard output, for errors too")
+	flags.StringVar(&a.socket, "socket", "", "`path` of the executor's socket (default $SNAPWS_SOCKET, else the development cluster's, else "+systemSocket+")")
+	flags.DurationVar(&a.timeout, "timeout", 0, "bound on the command, retries included; it then exits 75 or 76")
+
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	addGroup("Runs and mounts", a.newRunCommand(), a.newMountCommand(), a.newStatusCommand(), a.newCommitCommand(),
+		a.newRebaseCommand(), a.newUnmountCommand(), a.newMountsCommand())
+	addGroup("Workspaces", a.newCreateCommand(), a.newListCommand(), a.newForkCommand(), a.newDeleteCommand(), a.newUndeleteCommand(),
+		a.newConfigCommand(), a.newPrefetchCommand(), a.newLocateCommand())
+	addGroup("History", a.newLogCommand(), a.newDiffCommand(), a.newRestoreCommand(), a.newTagCommand(), a.newExportCommand())
+	addGroup("Operations", a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand())
+	addGroup("Development", a.newDevCommand())
+	root.AddCommand(a.newVersionCommand())
+
+	printHelp := root.HelpFunc()
+	root.SetHelpFunc(func(command *cobra.Command, arguments []string) {
+		if !a.json {
+			printHelp(command, arguments)
+			return
+		}
+		var text strings.Builder
+		command.SetOut(&text)
+		printHelp(command, arguments)
+		_ = writeJSON(map[string]string{"help": text.String()}) // A help function cannot fail.
+	})
+	return root
+}
+
+// newGroupCommand returns a command that only holds others.
+func newGroupCommand(name, summary string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: summary, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: 2}
+	group.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 {
+			if isJSON, _ := command.Flags().GetBool("json"); !isJSON {
+				command.PrintErr(command.UsageString(), "\n")
+			}
+			return errors.New("a command is required")
+		}
+		if suggestions := command.SuggestionsFor(arguments[0]); len(suggestions) > 0 {
+			return newUsageError("unknown command %q; did you mean %q?", arguments[0], suggestions[0])
+		}
+		return newUsageError("unknown command %q", arguments[0])
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+// newCommand returns a command whose positional arguments are those that usage names:
+// "WS" is required, "[WS]" is optional, and "NAME..." is one or more. The first line of description is its summary.
+// The context of run carries --timeout, and ends at the first termination signal.
+func (a *app) newCommand(usage, description, example string, run func(ctx context.Context, arguments []string) error) *cobra.Command {
+	summary, _, _ := strings.Cut(description, "\n")
+	names := strings.Fields(usage)[1:]
+	return &cobra.Command{
+		Use: usage, Short: summary, Long: description, Example: "  " + strings.ReplaceAll(example, "\n", "\n  "),
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if len(arguments) < len(names) && !strings.HasPrefix(names[len(arguments)], "[") {
+				return newUsageError("missing argument %s", names[len(arguments)])
+			}
+			if len(arguments) > len(names) && !strings.Contains(usage, "...") {
+				return newUsageError("unexpected argument %q", arguments[len(names)])
+			}
+			if index := slices.Index(arguments, ""); index >= 0 {
+				return newUsageError("argument %s is empty", names[min(index, len(names)-1)])
+			}
+			return nil
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if a.timeout < 0 {
+				return newUsageError("--timeout is %s, expected a positive duration", a.timeout)
+			}
+			a.accepted = true
+			ctx := command.Context()
+			if a.timeout > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, a.timeout)
+				defer cancel()
+			}
+			return run(ctx, arguments)
+		},
+	}
+}

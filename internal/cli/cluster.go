@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/quillfern/snapws/client"
+)
+
+func (a *app) newClusterCommand() *cobra.Command {
+	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand())
+}
+
+func (a *app) newClusterStatusCommand() *cobra.Command {
+	return a.newClientCommand("status", `Show the leader and the state of each storage node
+
+A node is ready once its log and packs are caught up, and otherwise recovering or
+unreachable. The command needs no quorum.`, "snapws cluster status",
+		func(ctx context.Context, executor *client.Client, _ []string) error {
+			status, err := executor.GetClusterStatus(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printResult(status, func(out *textWriter) {
+				out.printLine("Leader: %s", cmp.Or(status.Leader, "none"))
+				out.printLine("NAME\tZONE\tSTATE\tMEMBERSHIP\tADDRESS\tAPPLIED")
+				for _, node := range status.Nodes {
+					out.printLine("%s\t%s\t%s\t%s\t%s\t%d", node.Name, node.Zone, node.State, node.Membership, node.Address, node.AppliedIndex)
+				}
+			})
+		})
+}
+
+func (a *app) newClusterMountsCommand() *cobra.Command {
+	return a.newClientCommand("mounts", "List the open mounts of all executors", "snapws cluster mounts",
+		func(ctx context.Context, executor *client.Client, _ []string) error {
+			mounts, err := executor.ListOpenMounts(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printResult(map[string]any{"mounts": mounts}, func(out *textWriter) {
+				out.printLine("EXECUTOR\tWORKSPACE\tGENERATION\tOPENED\tLABELS")
+				for _, mount := range mounts {
+					out.printLine("%s\t%s\t%d\t%s\t%s", mount.Executor, mount.Workspace, mount.Generation, formatTime(mount.OpenedTime), formatLabels(mount.Labels))
+				}
+			})
+		})
+}
+
+// getOptionalArgument returns the only argument, or "".
+func getOptionalArgument(arguments []string) string { return cmp.Or(arguments...) }
+
+func (a *app) newGCCommand() *cobra.Command {
+	return a.newClientCommand("gc [WS]", `Run collection, compaction and re-encoding now, and wait for them
+
+Storage also runs them by itself, at a limited rate.`, "snapws gc\nsnapws gc notes",
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			freedBytes, err := executor.Collect(ctx, getOptionalArgument(arguments))
+			if err != nil {
+				return err
+			}
+			return a.printResult(map[string]any{"freed_bytes": freedBytes}, func(out *textWriter) {
+				out.printLine("Freed %s", humanize.Bytes(uint64(max(freedBytes, 0))))
+			})
+		})
+}
+
+func (a *app) newVerifyCommand() *cobra.Command {
+	return a.newClientCommand("verify [WS]", `Reread every retained generation, and check hashes and redundancy
+
+It exits 1 if it finds a problem.`, "snapws verify\nsnapws verify notes",
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			problems, err := executor.Verify(ctx, getOptionalArgument(arguments))
+			if err != nil {
+				return err
+			}
+			err = a.printResult(map[string]any{"ok": len(problems) == 0, "problems": problems}, func(out *textWriter) {
+				for _, problem := range problems {
+					out.printLine("%s", problem)
+				}
+				out.printLine("Problems found: %d", len(problems))
+			})
+			if err == nil && len(problems) > 0 {
+				return errReported
+			}
+			return err
+		})
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quillfern/snapws/client"
+)
+
+func parseGeneration(text string) (uint64, error) {
+	generation, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || generation == 0 {
+		return 0, newUsageError("generation is %q, expected a number from 1", text)
+	}
+	return generation, nil
+}
+
+func addGenerationFlag(flags *pflag.FlagSet, generation *uint64) {
+	flags.Func("generation", "use generation `N` (default the newest)", func(text string) (err error) {
+		*generation, err = parseGeneration(text)
+		return err
+	})
+}
+
+// addNameFlag adds a flag whose empty value, as from an unset shell variable, must not be taken for its absence.
+func addNameFlag(flags *pflag.FlagSet, target *string, name, usage string) {
+	flags.Func(name, usage, func(text string) error {
+		if *target = text; text == "" {
+			return errors.New("the value is empty")
+		}
+		return nil
+	})
+}
+
+func addRequestIDFlag(flags *pflag.FlagSet, requestID *string) {
+	addNameFlag(flags, requestID, "request-id", "a repeat with the same `KEY` returns the first result")
+}
+
+// addChoiceFlag adds a flag that takes one of a few values, which the shell completes.
+func addChoiceFlag[T ~string](command *cobra.Command, target *T, name, usage string, choices ...string) {
+	command.Flags().Func(name, fmt.Sprintf("`%s`: %s", strings.Join(choices, "|"), usage), func(text string) error {
+		for _, choice := range choices {
+			if text == choice {
+				*target = T(text)
+				return nil
+			}
+		}
+		return fmt.Errorf("expected one of %s", strings.Join(choices, ", "))
+	})
+	// It fails only for a flag that is missing or registered twice.
+	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func addMergeFlag(command *cobra.Command, merge *client.MergeMode) {
+	addChoiceFlag(command, merge, "merge", "merge conflicting text files; union also keeps both sides' insertions at one position",
+		string(client.MergeText), string(client.MergeUnion))
+}
+
+func addSizeFlag(flags *pflag.FlagSet, target *int64, name, usage string) {
+	flags.Func(name, usage, func(text string) error {
+		size, err := humanize.ParseBytes(text)
+		if err != nil || size == 0 || size > math.MaxInt64 {
+			return errors.New("expected a positive size, such as 1048576, 500MB or 200GiB")
+		}
+		*target = int64(size)
+		return nil
+	})
+}
+
+// addMountFlags adds the flags that mount and run share.
+func addMountFlags(flags *pflag.FlagSet, options *client.MountOptions) {
+	addGenerationFlag(flags, &options.Generation)
+	flags.BoolVar(&options.ReadOnly, "read-only", false, "refuse writes")
+	flags.BoolVar(&options.Lazy, "lazy", false, "return before the files' bytes are local, and fetch them on read")
+	flags.Func("owner", "give the files to `UID:GID` (default the caller)", func(text string) error {
+		uidText, gidText, _ := strings.Cut(text, ":")
+		uid, uidErr := strconv.ParseUint(uidText, 10, 32)
+		gid, gidErr := strconv.ParseUint(gidText, 10, 32)
+		if uidErr != nil || gidErr != nil || max(uid, gid) == math.MaxUint32 {
+			return errors.New("expected UID:GID, both numbers")
+		}
+		options.Owner = &client.Owner{UID: uint32(uid), GID: uint32(gid)}
+		return nil
+	})
+	options.Labels = map[string]string{}
+	flags.Func("label", "attach `KEY=VALUE` to the mount (repeatable)", func(text string) error {
+		key, value, ok := strings.Cut(text, "=")
+		if !ok || key == "" {
+			return errors.New("expected KEY=VALUE")
+		}
+		options.Labels[key] = value
+		return nil
+	})
+}
+
+// addCommitFlags adds the flags that commit and run share.
+func addCommitFlags(command *cobra.Command, options *client.CommitOptions) {
+	flags := command.Flags()
+	flags.StringVarP(&options.Message, "message", "m", "", "the commit's message")
+	flags.StringVar(&options.Author, "author", "", "the commit's author (default the caller's user and executor names)")
+	addMergeFlag(command, &options.Merge)
+	flags.StringArrayVar(&options.RequireUnchanged, "require-unchanged", nil, "also refuse if another commit changed `PATH` or a descendant of it (repeatable)")
+	flags.BoolVar(&options.RequireHead, "require-head", false, "also refuse if another commit changed any path")
+	addRequestIDFlag(flags, &options.RequestID)
+}

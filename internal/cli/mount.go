@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quillfern/snapws/client"
+)
+
+func (a *app) newMountCommand() *cobra.Command {
+	var options client.MountOptions
+	command := a.newClientCommand("mount WS DIR", `Mount a private snapshot of a workspace
+
+DIR must be absent or empty. The snapshot shows exactly one generation, no older
+than any commit acknowledged before the mount began. Unless --lazy is given, all
+of its bytes are local when the command returns.`,
+		`snapws mount notes /tmp/notes
+snapws mount notes /tmp/old --generation 7 --read-only
+snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			mount, err := executor.Mount(ctx, arguments[0], arguments[1], options)
+			if err != nil {
+				return err
+			}
+			return a.printResult(mount, func(out *textWriter) {
+				out.printLine("Mounted generation %d of %s at %s", mount.Generation, mount.Workspace, formatPath(mount.Path))
+			})
+		})
+	addMountFlags(command.Flags(), &options)
+	addRequestIDFlag(command.Flags(), &options.RequestID)
+	return command
+}
+
+func (a *app) newStatusCommand() *cobra.Command {
+	return a.newClientCommand("status DIR", "List a mount's uncommitted changes", "snapws status /tmp/notes",
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			status, err := executor.GetStatus(ctx, arguments[0])
+			if err != nil {
+				return err
+			}
+			return a.printResult(status, func(out *textWriter) {
+				if len(status.Changes) == 0 {
+					out.printLine("Generation %d, no uncommitted changes", status.Generation)
+				} else {
+					out.printLine("Generation %d, with uncommitted changes:", status.Generation)
+				}
+				out.printChanges(status.Changes)
+				out.printSkipped(status.Skipped)
+			})
+		})
+}
+
+func (a *app) newCommitCommand() *cobra.Command {
+	var options client.CommitOptions
+	command := a.newClientCommand("commit DIR", `Save a mount's changes as a new generation
+
+The commit is refused (exit 3) if another commit changed one of its paths after the
+mount's base. After any failure the mount keeps its changes. After exit 76, commit
+again to get the one true result. A mount can commit many times.`,
+		`snapws commit /tmp/notes -m "Add the plan"
+snapws commit /tmp/notes --merge union
+snapws commit /tmp/notes --require-unchanged config.json
+snapws commit /tmp/notes --to-fork notes-rescued`,
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			result, err := executor.Commit(ctx, arguments[0], options)
+			if err != nil {
+				return err
+			}
+			return a.printResult(result, func(out *textWriter) {
+				out.printSkipped(result.Skipped)
+				if result.Changed || options.ToFork != "" {
+					out.printLine("Committed generation %d of %s", result.Generation, result.Workspace)
+				} else {
+					out.printLine("No changes since generation %d", result.Generation)
+				}
+			})
+		})
+	addCommitFlags(command, &options)
+	command.Flags().BoolVar(&options.AllowOpenFiles, "allow-open-files", false, "save files that are open for writing, which otherwise give busy")
+	addNameFlag(command.Flags(), &options.ToFork, "to-fork", "save the mount's content as the new workspace `NEW`; this cannot conflict")
+	return command
+}
+
+func (a *app) newRebaseCommand() *cobra.Command {
+	var options client.RebaseOptions
+	command := a.newClientCommand("rebase DIR", `Move a mount to the newest generation, keeping its changes
+
+An unresolved conflict exits 3 and changes nothing. The mount must not be in use.`,
+		`snapws rebase /tmp/notes --merge text
+snapws rebase /tmp/notes --ours plan.md --theirs data.db`,
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			result, err := executor.Rebase(ctx, arguments[0], options)
+			if err != nil {
+				return err
+			}
+			return a.printResult(result, func(out *textWriter) {
+				out.printSkipped(result.Skipped)
+				out.printLine("Rebased onto generation %d", result.Generation)
+			})
+		})
+	addMergeFlag(command, &options.Merge)
+	command.Flags().StringArrayVar(&options.Ours, "ours", nil, "keep the mount's version of `PATH` (repeatable)")
+	command.Flags().StringArrayVar(&options.Theirs, "theirs", nil, "take upstream's version of `PATH` (repeatable)")
+	return command
+}
+
+func (a *app) newUnmountCommand() *cobra.Command {
+	var options client.UnmountOptions
+	command := a.newClientCommand("unmount DIR", `Remove a mount
+
+It refuses while there are uncommitted changes, or a process can still write there.`,
+		`snapws unmount /tmp/notes
+snapws unmount /tmp/notes --discard`,
+		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			if err := executor.Unmount(ctx, arguments[0], options); err != nil {
+				return err
+			}
+			return a.printResult(struct{}{}, func(out *textWriter) { out.printLine("Unmounted %s", formatPath(arguments[0])) })
+		})
+	command.Flags().BoolVar(&options.Discard, "discard", false, "drop uncommitted changes")
+	return command
+}
+
+func (a *app) newMountsCommand() *cobra.Command {
+	return a.newClientCommand("mounts", "List this executor's mounts", "snapws mounts",
+		func(ctx context.Context, executor *client.Client, _ []string) error {
+			mounts, err := executor.ListMounts(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printResult(map[string]any{"mounts": mounts}, func(out *textWriter) {
+				out.printLine("PATH\tWORKSPACE\tGENERATION\tLABELS\tPROBLEM")
+				for _, mount := range mounts {
+					out.printLine("%s\t%s\t%d\t%s\t%s", formatPath(mount.Path), mount.Workspace, mount.Generation, formatLabels(mount.Labels), mount.Problem)
+				}
+			})
+		})
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, ",")
+}
+
+func formatTime(value time.Time) string { return value.Local().Format(time.DateTime) }

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/quillfern/snapws/client"
+)
+
+// printResult prints value with --json, and otherwise calls printText.
+func (a *app) printResult(value any, printText func(out *textWriter)) error {
+	a.progress.clear()
+	if a.json {
+		return writeJSON(value)
+	}
+	buffer := bufio.NewWriter(os.Stdout)
+	out := &textWriter{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
+	printText(out)
+	_ = out.table.Flush() // buffer keeps the error.
+	return buffer.Flush()
+}
+
+// textWriter prints for people. Its arguments cannot control the terminal or break a line.
+type textWriter struct{ table *tabwriter.Writer }
+
+// printLine formats one line. Tabs in format separate the columns of a table.
+func (w *textWriter) printLine(format string, arguments ...any) {
+	for index, argument := range arguments {
+		if text, ok := argument.(string); ok {
+			arguments[index] = escapeText(text)
+		}
+	}
+	fmt.Fprintf(w.table, format+"\n", arguments...)
+}
+
+func (w *textWriter) printChanges(changes []client.Change) {
+	for _, change := range changes {
+		w.printLine("%-8s  %s", string(change.Kind), formatPath(change.Path))
+	}
+}
+
+func (w *textWriter) printSkipped(skipped []client.SkippedPath) {
+	for _, path := range skipped {
+		w.printLine("skipped   %s (%s)", formatPath(path.Path), path.Reason)
+	}
+}
+
+// escapeText replaces control and format characters, and bytes that are not UTF-8, with Go's escapes.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		if strconv.IsGraphic(character) && (character != utf8.RuneError || size > 1) {
+			escaped.WriteString(text[:size])
+		} else {
+			quoted := strconv.Quote(text[:size])
+			escaped.WriteString(quoted[1 : len(quoted)-1])
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+// formatPath quotes a path unless it reads unambiguously as it is.
+func formatPath(path string) string {
+	if quoted := strconv.QuoteToGraphic(path); len(quoted) != len(path)+2 || path == "" || strings.TrimSpace(path) != path {
+		return quoted
+	}
+	return path
+}
+
+func writeJSON(value any) error {
+	data, err := encodeJSON(value)
+	if err == nil {
+		_, err = os.Stdout.Write(data)
+	}
+	return err
+}
+
+// encodeJSON also escapes the characters that JSON allows and a terminal would interpret.
+func encodeJSON(value any) ([]byte, error) {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	escaped := make([]byte, 0, len(data)+1)
+	for _, character := range string(data) {
+		if strconv.IsGraphic(character) {
+			escaped = utf8.AppendRune(escaped, character)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, unit)
+		}
+	}
+	return append(escaped, '\n'), nil
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/runner"
+)
+
+type runReport struct {
+	client.RunResult
+	// CommandExitCode is that of the last execution, or null if there was none.
+	CommandExitCode *int   `json:"command_exit_code"`
+	KeptPathBase64  []byte `json:"kept_path_base64,omitempty"`
+}
+
+func (a *app) newRunCommand() *cobra.Command {
+	var options client.RunOptions
+	var spec runner.Spec
+	command := a.newClientCommand("run WS [flags] -- CMD...", `Run a command in a snapshot, and commit its changes
+
+Mounts WS, runs CMD there, waits for all of its descendants, commits if CMD exited
+with 0, and unmounts. A run that fails, is signalled or times out is not committed:
+if it changed anything, its mount is kept and the path is printed.
+
+With --retries, a run that conflicts waits for its turn on the conflicting paths and
+executes CMD again on a new snapshot. With --json, CMD's output goes to standard error.
+CMD gets SNAPWS_WORKSPACE and SNAPWS_GENERATION in its environment.`,
+		`snapws run notes -- make docs
+snapws run notes --merge union -- sh -c 'echo done >> log.txt'
+snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
+		func(ctx context.Context, executor *client.Client, arguments []string) (err error) {
+			spec.Argv, spec.Owner, spec.Stdout = arguments[1:], options.Mount.Owner, os.Stdout
+			if a.json {
+				spec.Stdout = os.Stderr
+			}
+			if spec.At != "" {
+				if spec.At, err = filepath.Abs(spec.At); err != nil {
+					return err
+				}
+				if info, err := os.Stat(spec.At); spec.At == "/" || err == nil && !info.IsDir() {
+					return apierror.New(apierror.InvalidArgument, "--at is %q, expected a directory other than the root", spec.At)
+				}
+			}
+			return a.runInSnapshot(ctx, executor, arguments[0], options, spec)
+		})
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if command.ArgsLenAtDash() != 1 || len(arguments) < 2 {
+			return errors.New("expected a workspace, then --, then the command")
+		}
+		if options.Retries < 0 || options.Timeout < 0 {
+			return errors.New("--retries and --call-timeout cannot be negative")
+		}
+		return nil
+	}
+	flags := command.Flags()
+	addMountFlags(flags, &options.Mount)
+	addCommitFlags(command, &options.Commit)
+	addNameFlag(flags, &spec.At, "at", "show the snapshot at `PATH`, in a private mount namespace")
+	flags.IntVar(&options.Retries, "retries", 0, "after a conflict, rerun on a new snapshot up to `N` times")
+	flags.StringVar(&options.ScratchDirectory, "scratch-dir", "", "mount under this `directory` (default $TMPDIR, else /tmp)")
+	flags.DurationVar(&options.Timeout, "call-timeout", 0, "bound on each mount and commit, and unlike --timeout not on CMD")
+	return command
+}
+
+func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, workspace string, options client.RunOptions, spec runner.Spec) error {
+	var report runReport
+	var err error
+	report.RunResult, err = executor.Run(ctx, workspace, options, func(ctx context.Context, mount client.Mount) error {
+		a.progress.clear()
+		spec.Directory = mount.Path
+		spec.Environment = []string{"SNAPWS_WORKSPACE=" + workspace, fmt.Sprintf("SNAPWS_GENERATION=%d", mount.Generation)}
+		exitCode, err := runner.Run(ctx, spec)
+		report.CommandExitCode = &exitCode
+		switch {
+		case err != nil:
+			return err
+		case errors.Is(ctx.Err(), context.DeadlineExceeded):
+			return apierror.New(apierror.Unavailable, "the command exceeded --timeout %s, and nothing was committed", a.timeout)
+		case ctx.Err() != nil:
+			return apierror.New(apierror.CommandFailed, "%w, and nothing was committed", context.Cause(ctx))
+		case exitCode != 0:
+			return apierror.New(apierror.CommandFailed, "the command exited with code %d, and nothing was committed", exitCode)
+		}
+		return nil
+	})
+	a.progress.clear()
+	if !utf8.ValidString(report.KeptPath) {
+		report.KeptPathBase64 = []byte(report.KeptPath)
+	}
+	switch {
+	case a.json && err != nil:
+		return &partialFailure{err, report}
+	case a.json:
+		return writeJSON(report)
+	}
+	// Standard output belongs to the command.
+	for _, skipped := range report.Skipped {
+		fmt.Fprintf(os.Stderr, "snapws: skipped %s (%s)\n", formatPath(skipped.Path), escapeText(skipped.Reason))
+	}
+	if report.KeptPath != "" {
+		fmt.Fprintf(os.Stderr, "snapws: the mount is kept at %s\n", formatPath(report.KeptPath))
+	}
+	if err == nil && report.Changed {
+		fmt.Fprintf(os.Stderr, "snapws: committed generation %d of %s\n", report.Generation, escapeText(workspace))
+	}
+	return err
+}
