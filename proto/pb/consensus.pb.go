@@ -528,6 +528,7 @@ type PendingPromotion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Member        *Member                `protobuf:"bytes,2,opt,name=member,proto3" json:"member,omitempty"`
+	IsCommitted   bool                   `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +575,13 @@ func (x *PendingPromotion) GetMember() *Member {
 		return x.Member
 	}
 	return nil
+}
+
+func (x *PendingPromotion) GetIsCommitted() bool {
+	if x != nil {
+		return x.IsCommitted
+	}
+	return false
 }
 
 // RecoveryPoll asks a member for a RecoveryReport.
@@ -1003,10 +1011,11 @@ const file_consensus_proto_rawDesc = "" +
 	"\x10MembershipChange\x123\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1f.snapws.v1.MembershipChangeKindR\x04kind\x12)\n" +
 	"\x06member\x18\x02 \x01(\v2\x11.snapws.v1.MemberR\x06member\x12(\n" +
-	"\x10previous_boot_id\x18\x03 \x01(\x04R\x0epreviousBootId\"S\n" +
+	"\x10previous_boot_id\x18\x03 \x01(\x04R\x0epreviousBootId\"v\n" +
 	"\x10PendingPromotion\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12)\n" +
-	"\x06member\x18\x02 \x01(\v2\x11.snapws.v1.MemberR\x06member\"Y\n" +
+	"\x06member\x18\x02 \x01(\v2\x11.snapws.v1.MemberR\x06member\x12!\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"Y\n" +
 	"\fRecoveryPoll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x123\n" +
 	"\x05known\x18\x02 \x01(\v2\x1d.snapws.v1.KnownConfigurationR\x05known\"\xd1\x02\n" +

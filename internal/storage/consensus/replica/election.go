@@ -51,6 +51,7 @@ func (r *Replica) tickElection() {
 	if r.leaderID == 0 && len(r.log.pending) > 0 {
 		return // a vote may be waiting for a slow disk, and a new campaign would void it
 	}
+	r.commitKnownConfiguration()
 	e := &r.election
 	if e.silentTicks++; e.silentTicks >= leaseTicks && r.leaderID != 0 {
 		_ = r.raft.ForgetLeader()

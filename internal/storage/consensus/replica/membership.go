@@ -183,6 +183,19 @@ func (r *Replica) mergeKnown(other *pb.KnownConfiguration) {
 	}
 }
 
+// commitKnownConfiguration commits the log up to the known configuration when there is no leader to
+// do so. Otherwise the member with the longest log could take itself for a learner and never
+// campaign, while the recovery fence holds back every other candidate.
+func (r *Replica) commitKnownConfiguration() {
+	position := r.known.GetConfiguration().GetPosition()
+	if r.leaderID != 0 || position.GetIndex() <= r.log.commit {
+		return
+	}
+	if term, err := r.log.Term(position.GetIndex()); err == nil && term == position.GetTerm() {
+		r.submit(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(raft.None), Term: new(r.log.term), Commit: new(position.GetIndex())})
+	}
+}
+
 // trackPromotions records the promotions among entries, which replace any at their indexes.
 func (r *Replica) trackPromotions(entries []*raftpb.Entry) {
 	if len(entries) == 0 {

@@ -10,7 +10,6 @@ import (
 // when it returns a challenge that was drawn after the previous adoption. That proves it to be the
 // later of the two, so a superseded boot is never adopted again and its messages are dropped.
 type peer struct {
-	address           string
 	bootID            uint64 // 0 until a boot has answered a challenge
 	challenge         uint64
 	nextChallengeTick uint64
@@ -30,8 +29,8 @@ func (r *Replica) getPeer(id uint64) *peer {
 // current boots of its sender and this member.
 func (r *Replica) authenticateBoot(message Message) bool {
 	sender := r.getPeer(message.From)
-	if sender.address == "" {
-		sender.address = message.Address
+	if message.Address != "" && r.addresses[message.From] == "" {
+		r.addresses[message.From] = message.Address
 	}
 	isHandshake := true
 	switch kind := message.Control.GetKind().(type) {
@@ -71,12 +70,15 @@ func (r *Replica) send(message Message) {
 }
 
 func (r *Replica) transmit(message Message) {
-	receiver := r.peers[message.To]
-	if member := findMember(r.known.GetConfiguration(), message.To); member != nil {
-		receiver.address = member.GetAddress()
-	}
-	if receiver.address != "" {
-		message.From, message.FromBoot, message.ToBoot, message.Address = r.id, r.bootID, receiver.bootID, receiver.address
+	if message.Address = r.getAddress(message.To); message.Address != "" {
+		message.From, message.FromBoot, message.ToBoot = r.id, r.bootID, r.peers[message.To].bootID
 		r.output.Messages = append(r.output.Messages, message)
 	}
+}
+
+func (r *Replica) getAddress(id uint64) string {
+	if member := findMember(r.known.GetConfiguration(), id); member != nil {
+		return member.GetAddress()
+	}
+	return r.addresses[id]
 }

@@ -30,8 +30,6 @@ type recovery struct {
 
 	nonce   uint64
 	reports map[uint64]*pb.RecoveryReport // answers to nonce, by member
-	// promoted holds members that may be voters although the known configuration does not say so.
-	promoted []*pb.PendingPromotion
 }
 
 func (r *Replica) isPastFence(position *pb.LogPosition) bool {
@@ -54,7 +52,6 @@ func (r *Replica) checkRecovered() {
 func (r *Replica) startPoll() {
 	r.recovery.nonce = r.random.Uint64() | 1
 	r.recovery.reports = map[uint64]*pb.RecoveryReport{}
-	r.recovery.promoted = slices.Clone(r.promotions)
 }
 
 // needsPoll reports whether rule (b) is in progress. It is repeated while there is no leader,
@@ -63,23 +60,38 @@ func (r *Replica) needsPoll() bool {
 	return !r.recovery.isCaughtUp && r.leaderID == 0 && !r.isLost(r.id)
 }
 
-// listPolledMembers returns the other members that are, or may already be, voters.
-func (r *Replica) listPolledMembers() []uint64 {
+// listPolledMembers returns the other members that may be voters, and those of them that certainly
+// are. The known configuration can lag: any log may hold a promotion that nobody has applied since.
+func (r *Replica) listPolledMembers() (possibleIDs, certainIDs []uint64) {
 	configuration := r.known.GetConfiguration()
-	var ids []uint64
 	for _, member := range configuration.GetMembership().GetMembers() {
 		if isVoter(member) {
-			ids = append(ids, member.GetId())
+			certainIDs = append(certainIDs, member.GetId())
 		}
 	}
-	for _, promotion := range r.recovery.promoted {
-		if member := promotion.GetMember(); promotion.GetIndex() > configuration.GetPosition().GetIndex() {
-			ids = append(ids, member.GetId())
-			r.getPeer(member.GetId()).address = member.GetAddress()
+	promotions := r.listPromotions()
+	for _, report := range r.recovery.reports {
+		promotions = append(promotions, report.GetPromotions()...)
+	}
+	for _, promotion := range promotions {
+		if id := promotion.GetMember().GetId(); promotion.GetIndex() > configuration.GetPosition().GetIndex() {
+			if possibleIDs = append(possibleIDs, id); promotion.GetIsCommitted() {
+				certainIDs = append(certainIDs, id)
+			}
+			r.addresses[id] = promotion.GetMember().GetAddress()
 		}
 	}
-	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == r.id || r.isRemoved(id) })
+	possibleIDs = append(possibleIDs, certainIDs...)
+	slices.Sort(possibleIDs)
+	return slices.DeleteFunc(slices.Compact(possibleIDs), func(id uint64) bool { return id == r.id || r.isRemoved(id) }), certainIDs
+}
+
+func (r *Replica) listPromotions() (promotions []*pb.PendingPromotion) {
+	for _, promotion := range r.promotions {
+		index := promotion.GetIndex()
+		promotions = append(promotions, &pb.PendingPromotion{Index: index, Member: promotion.GetMember(), IsCommitted: index <= r.log.commit})
+	}
+	return promotions
 }
 
 func (r *Replica) tickRecovery() {
@@ -98,7 +110,8 @@ func (r *Replica) tickRecovery() {
 	}
 	r.finishPoll()
 	var silentIDs []uint64
-	for _, id := range r.listPolledMembers() {
+	possibleIDs, _ := r.listPolledMembers()
+	for _, id := range possibleIDs {
 		r.sendPoll(id) // also to those that answered: one of them may have become the leader
 		if r.recovery.reports[id] == nil {
 			silentIDs = append(silentIDs, id)
@@ -121,7 +134,7 @@ func (r *Replica) sendReport(to, nonce uint64) {
 	r.drainRaft()
 	r.send(Message{To: to, Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_Report{Report: &pb.RecoveryReport{
 		Nonce: nonce, Term: r.log.term, Last: r.log.last, Applied: r.applied.GetPosition(), Known: r.known,
-		Promotions: slices.Clone(r.promotions), IsLeader: r.isLeader,
+		Promotions: r.listPromotions(), IsLeader: r.isLeader,
 		RecordedBootId: findMember(r.applied.GetConfiguration(), to).GetBootId(),
 	}}}})
 }
@@ -140,13 +153,6 @@ func (r *Replica) handleReport(from uint64, report *pb.RecoveryReport) {
 	}
 	if report.GetNonce() == r.recovery.nonce && r.needsPoll() {
 		r.recovery.reports[from] = report
-		for _, promotion := range report.GetPromotions() {
-			if !slices.ContainsFunc(r.recovery.promoted, func(other *pb.PendingPromotion) bool {
-				return other.GetIndex() == promotion.GetIndex() && other.GetMember().GetId() == promotion.GetMember().GetId()
-			}) {
-				r.recovery.promoted = append(r.recovery.promoted, promotion)
-			}
-		}
 		r.finishPoll()
 	}
 }
@@ -159,13 +165,16 @@ func (r *Replica) finishPoll() {
 	var term uint64
 	var position *pb.LogPosition
 	hasLeader := false
-	for _, id := range r.listPolledMembers() {
+	possibleIDs, certainIDs := r.listPolledMembers()
+	for _, id := range possibleIDs {
 		report := r.recovery.reports[id]
 		if report == nil {
 			return
 		}
 		term, hasLeader = max(term, report.GetTerm()), hasLeader || report.GetIsLeader()
-		if ComparePositions(report.GetLast(), position) > 0 {
+		// A member that may still be a learner cannot campaign, so nobody might ever reach its position.
+		// Without it, a majority of one more voter still includes a certain voter that kept its data.
+		if slices.Contains(certainIDs, id) && ComparePositions(report.GetLast(), position) > 0 {
 			position = report.GetLast()
 		}
 	}

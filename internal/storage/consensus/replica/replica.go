@@ -109,6 +109,7 @@ type Replica struct {
 	tick     uint64
 
 	peers      map[uint64]*peer
+	addresses  map[uint64]string // of members that the known configuration lacks
 	promotions []*pb.PendingPromotion
 	recovery   recovery
 	election   election
@@ -122,7 +123,8 @@ type Replica struct {
 func New(options Options) (*Replica, error) {
 	r := &Replica{
 		id: options.ID, bootID: options.BootID, random: options.Random, logger: options.Logger,
-		limits: options.Limits, applied: options.Applied, known: options.Known, peers: map[uint64]*peer{},
+		limits: options.Limits, applied: options.Applied, known: options.Known,
+		peers: map[uint64]*peer{}, addresses: map[uint64]string{},
 	}
 	var err error
 	if r.log, err = openLog(options.Disk, options.Log, options.Applied.GetPosition()); err != nil {
@@ -283,6 +285,7 @@ func (r *Replica) drainRaft() {
 				r.appendToLog(ready, message.GetResponses())
 			case raft.LocalApplyThread:
 				r.dispatchCommitted(message.GetEntries())
+			case raft.None: // the response to commitKnownConfiguration
 			default:
 				r.send(Message{To: message.GetTo(), Raft: message})
 			}

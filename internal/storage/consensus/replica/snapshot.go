@@ -45,7 +45,7 @@ func (r *Replica) handleSnapshotOffer(offer *raftpb.Message) {
 		r.submit(offer) // Raft answers with its commit index
 	case r.snapshot.phase == snapshotIdle:
 		r.snapshot.phase = snapshotFetching
-		r.output.SnapshotSource = &pb.Member{Id: offer.GetFrom(), Address: r.peers[offer.GetFrom()].address}
+		r.output.SnapshotSource = &pb.Member{Id: offer.GetFrom(), Address: r.getAddress(offer.GetFrom())}
 	case r.snapshot.phase == snapshotFetched:
 		r.restoreSnapshot()
 	}

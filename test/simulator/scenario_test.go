@@ -1,0 +1,264 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// exchangeTime suffices for a few round trips, and is shorter than an election timeout.
+	exchangeTime = 150 * time.Millisecond
+	electionTime = 3 * time.Second
+)
+
+// runScript starts five nodes under leader A, runs script, removes every fault and requires
+// convergence. The simulation's own checks apply throughout.
+func runScript(t *testing.T, script func(s *simulation, a, b, c, d, e *node)) {
+	runner := newTestRunner(t)
+	for seed := range uint64(10) {
+		require.NoError(t, runner.run(seed, 5, func(s *simulation) {
+			s.startCluster()
+			script(s, s.nodes[0], s.nodes[1], s.nodes[2], s.nodes[3], s.nodes[4])
+			s.healPartition()
+			s.network.filter = nil
+			setClocksStopped(false, s.nodes...)
+			s.checkConvergence()
+		}))
+	}
+}
+
+// startCluster boots every node, makes the first one the leader and saves a backup of each.
+func (s *simulation) startCluster() {
+	s.allowCampaignOf(s.nodes[0])
+	bootNodes(s.nodes...)
+	s.createWorkspace(func() {})
+	s.checkConvergence()
+	s.runFor(exchangeTime)
+	s.network.filter = nil
+	for _, n := range s.nodes {
+		n.saveBackup()
+	}
+}
+
+func (s *simulation) allowCampaignOf(candidate *node) {
+	s.network.filter = func(m replica.Message) bool { return !isKind(m, raftpb.MsgPreVote) || m.From == candidate.id }
+}
+
+func isKind(message replica.Message, kinds ...raftpb.MessageType) bool {
+	return message.Raft != nil && slices.Contains(kinds, message.Raft.GetType())
+}
+
+func setClocksStopped(isStopped bool, nodes ...*node) {
+	for _, n := range nodes {
+		n.isClockStopped = isStopped
+	}
+}
+
+func bootNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.boot()
+	}
+}
+
+func crashNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.crash()
+	}
+}
+
+func (n *node) restartFromBackup() {
+	n.restoreBackup(n.backups[len(n.backups)-1])
+	n.boot()
+}
+
+// proposeOnce proposes a new request on n, with no retry, and lets it replicate.
+func (n *node) proposeOnce() *request {
+	r := n.newMountRequest(n.drawID(), func(uint64) {})
+	n.process.propose(r)
+	n.runFor(20 * time.Millisecond)
+	return r
+}
+
+func (s *simulation) expect(condition bool, description string) {
+	if !condition {
+		s.failf("expected that %s\n%s", description, s.describeNodes())
+	}
+}
+
+func (n *node) waitUntilLeader() {
+	n.waitUntil("the candidate leads", func() bool { return n.process.status.IsLeader })
+}
+
+// C acknowledges x, rolls back, and polls B, D, E. A then commits x with B. C, D, E must not elect a
+// leader without x.
+func TestScenarioForgottenAcknowledgement(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, d, e *node) {
+		setClocksStopped(true, a, b, d, e)
+		s.partition([]*node{a, c})
+		x := a.proposeOnce()
+		s.partition([]*node{b, c, d, e})
+		c.restartFromBackup()
+		s.runFor(exchangeTime)
+		s.partition([]*node{a, b})
+		setClocksStopped(false, a, d, e)
+		s.runFor(exchangeTime)
+		s.expect(x.isAcknowledged, "A commits x with B and the forgotten acknowledgement of C")
+		s.partition([]*node{c, d, e})
+		s.runFor(electionTime)
+		s.expect(s.findLeader() == nil, "C, D and E elect nobody")
+	})
+}
+
+// C votes for B, rolls back, and polls A, D, E. It must not vote for D in the same term.
+func TestScenarioForgottenVote(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, d, e *node) {
+		s.partition()
+		s.runFor(electionTime)
+		var requestToA replica.Message
+		s.network.filter = func(m replica.Message) bool {
+			if isKind(m, raftpb.MsgVote) && m.To == a.id {
+				requestToA = m
+			}
+			return isKind(m, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp) || m.From == b.id && (isKind(m, raftpb.MsgPreVote) || m.To == c.id)
+		}
+		s.healPartition()
+		s.waitUntil("C votes for B", func() bool { return c.disk.log.GetVote() == b.id })
+		setClocksStopped(true, a, b)
+		s.runFor(exchangeTime)
+
+		s.partition([]*node{a, c, d, e})
+		s.network.filter = func(m replica.Message) bool {
+			return m.Raft == nil || m.To != a.id && (m.From == d.id || m.To == d.id && !isKind(m, raftpb.MsgPreVote))
+		}
+		c.restartFromBackup()
+		s.runFor(electionTime)
+
+		s.partition([]*node{a, b})
+		s.network.filter = nil
+		s.deliverMessage(requestToA)
+		b.waitUntilLeader()
+	})
+}
+
+// Rolled-back C must not acknowledge appends from a deposed leader.
+func TestScenarioDeposedLeader(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, d, e *node) {
+		setClocksStopped(true, a, b)
+		s.partition([]*node{c, d, e})
+		s.allowCampaignOf(d)
+		d.waitUntilLeader()
+		s.expect(d.proposeOnce().isAcknowledged, "D commits with C and E")
+		s.partition([]*node{a, b, c})
+		c.restartFromBackup()
+		s.runFor(exchangeTime)
+		x := a.proposeOnce()
+		setClocksStopped(false, a)
+		s.runFor(exchangeTime)
+		s.expect(!x.isAcknowledged, "the deposed leader commits nothing")
+	})
+}
+
+// All nodes restart, x is on A, B, C, and B and C rolled back. B to E must wait for A.
+func TestScenarioWholeClusterRestart(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, d, e *node) {
+		s.partition([]*node{a, b, c})
+		s.expect(a.proposeOnce().isAcknowledged, "A commits x with B and C")
+		crashNodes(s.nodes...)
+		s.healPartition()
+		b.restartFromBackup()
+		c.restartFromBackup()
+		bootNodes(d, e)
+		s.runFor(electionTime)
+		s.expect(s.findLeader() == nil, "B to E elect nobody")
+		a.boot()
+	})
+}
+
+// The best reported position is uncommitted and its only holder is then wiped. The others must not
+// wait for that position forever.
+func TestScenarioVanishedPosition(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, _, _, _ *node) {
+		term := a.process.status.Term
+		s.partition()
+		a.proposeOnce()
+		crashNodes(s.nodes...)
+		s.healPartition()
+		s.network.filter = func(m replica.Message) bool { return m.Raft == nil }
+		bootNodes(s.nodes...)
+		s.runFor(exchangeTime)
+		s.expect(b.process.status.Term > term, "B has started Raft behind the position of A")
+		a.restoreBackup(backup{identity: a.identity})
+		a.boot()
+	})
+}
+
+// An old disk has a divergent tail. A heartbeat from the same leader must not commit it.
+func TestScenarioDivergentTail(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, d, e *node) {
+		s.partition([]*node{b, c, d, e})
+		for range 5 {
+			a.proposeOnce()
+		}
+		a.saveBackup()
+		s.allowCampaignOf(b)
+		b.waitUntilLeader()
+		s.healPartition()
+		s.runFor(exchangeTime)
+		s.expect(b.proposeOnce().isAcknowledged && a.disk.log.GetLast().GetTerm() == b.process.status.Term, "B has replaced the tail of A")
+		s.network.filter = func(m replica.Message) bool { return m.To != a.id || !isKind(m, raftpb.MsgApp) }
+		a.restartFromBackup()
+		s.runFor(electionTime)
+	})
+}
+
+// A request to record an old boot reaches a new leader after a later boot was recorded.
+func TestDelayedRejoinKeepsLaterBoot(t *testing.T) {
+	runScript(t, func(s *simulation, _, b, c, _, _ *node) {
+		var delayed replica.Message
+		s.network.filter = func(m replica.Message) bool {
+			if m.Control.GetRejoinPreviousBootId() != 0 {
+				delayed = m
+			}
+			return m.Control.GetRejoinPreviousBootId() == 0
+		}
+		c.crash()
+		c.boot()
+		s.runFor(electionTime)
+		s.network.filter = func(m replica.Message) bool { return m.From != c.id || m.To != b.id }
+		c.crash()
+		c.boot()
+		s.checkConvergence()
+		s.partition(s.nodes[1:])
+		s.network.isCut[c.id][b.id] = true
+		s.allowCampaignOf(b)
+		b.waitUntilLeader()
+		delayed.To, delayed.ToBoot = b.id, b.bootIDs[0]
+		s.deliverMessage(delayed)
+		s.runFor(exchangeTime)
+		s.expect(delayed.FromBoot == c.bootIDs[1], "the request came from the second boot of C")
+	})
+}
+
+// After three of five members are lost for good, the override on one survivor restores service.
+func TestOverrideAfterLostMajority(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, d, e *node) {
+		crashNodes(a, b, c, d)
+		d.boot()
+		s.runFor(electionTime)
+		s.expect(s.findLeader() == nil, "two of five elect nobody")
+		d.crash()
+		d.identity = &pb.KnownConfiguration{Configuration: d.identity.GetConfiguration(), LostIds: []uint64{a.id, b.id, c.id}}
+		d.boot()
+		s.waitUntil("the lost members are removed", func() bool { return slices.Equal(s.listMembers(), []*node{d, e}) })
+		bootNodes(a, b, c)
+		s.runFor(electionTime)
+		s.expect(a.process.status.IsRemoved && b.process.status.IsRemoved && c.process.status.IsRemoved, "the lost members stay out")
+	})
+}
