@@ -36,13 +36,12 @@ type packReader struct {
 	shardIndexes map[uint64]uint32
 }
 
-func (c *Client) newPackReader(record *pb.Pack) (*packReader, error) {
+func (c *Client) newPackReader(membership *pb.Membership, record *pb.Pack) (*packReader, error) {
 	layout, err := pack.ParseLayout(record)
 	if err != nil {
 		return nil, err
 	}
 	reader := &packReader{client: c, layout: layout, shardIndexes: map[uint64]uint32{}}
-	membership := c.cluster.GetMembership()
 	for _, shard := range record.GetShards() {
 		if member := redundancy.FindMember(membership, shard.GetNodeId()); member != nil {
 			reader.holders, reader.shardIndexes[member.GetId()] = append(reader.holders, member), shard.GetIndex()
@@ -53,7 +52,7 @@ func (c *Client) newPackReader(record *pb.Pack) (*packReader, error) {
 
 // ReadIndex reads a pack's index. It tries each holder once.
 func (c *Client) ReadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, error) {
-	reader, err := c.newPackReader(record)
+	reader, err := c.newPackReader(c.cluster.GetMembership(), record)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +68,7 @@ func (c *Client) ReadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, e
 // ReadPack reads a whole pack and verifies every chunk of it. It tries each holder once.
 // The caller bounds how many results exist at once.
 func (c *Client) ReadPack(ctx context.Context, record *pb.Pack) (pack.Layout, []byte, error) {
-	reader, err := c.newPackReader(record)
+	reader, err := c.newPackReader(c.cluster.GetMembership(), record)
 	if err != nil {
 		return pack.Layout{}, nil, err
 	}

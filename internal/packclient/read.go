@@ -129,7 +129,7 @@ func (b *readBatch) readRound(ctx context.Context) error {
 	}
 	readers := make([]*packReader, len(response.GetPacks()))
 	for index, record := range response.GetPacks() {
-		if readers[index], err = b.client.newPackReader(record); err != nil {
+		if readers[index], err = b.client.newPackReader(response.GetMembership(), record); err != nil {
 			return err
 		}
 	}

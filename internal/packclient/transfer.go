@@ -39,8 +39,8 @@ func watchProgress(parent context.Context, timeout time.Duration) (ctx context.C
 	}
 }
 
-// PutShard stores one shard durably on member and returns its receipt. It makes one attempt.
-func (c *Client) PutShard(ctx context.Context, member *pb.Member, header pack.ShardHeader, data []byte) (*pb.Shard, error) {
+// PutShard stores one shard durably on member and returns the receipt. It makes one attempt.
+func (c *Client) PutShard(ctx context.Context, member *pb.Member, header pack.ShardHeader, data []byte) (*pb.PutShardResponse, error) {
 	ctx, reportProgress, stop := watchProgress(ctx, uploadStallTimeout)
 	defer stop()
 	body := &revocableReader{source: header.NewFileReader(data), reportProgress: reportProgress}
@@ -50,14 +50,14 @@ func (c *Client) PutShard(ctx context.Context, member *pb.Member, header pack.Sh
 		return nil, err
 	}
 	request.ContentLength = header.GetFileSize()
-	receipt := &pb.Shard{}
-	if err := c.sendRequest(member, request, func(body io.Reader) error { return readMessage(body, receipt) }); err != nil {
+	response := &pb.PutShardResponse{}
+	if err := c.sendRequest(member, request, func(body io.Reader) error { return readMessage(body, response) }); err != nil {
 		return nil, err
 	}
-	if receipt.GetNodeId() != member.GetId() || receipt.GetIndex() != header.ID.Index {
+	if receipt := response.GetReceipt(); receipt.GetNodeId() != member.GetId() || receipt.GetIndex() != header.ID.Index {
 		return nil, apierror.New(apierror.Unavailable, "node %s with ID %d returned the receipt {%v}", member.GetName(), member.GetId(), receipt)
 	}
-	return receipt, nil
+	return response, nil
 }
 
 // revocableReader lets the owner of source reuse its memory: net/http can read a request body after Do returns.

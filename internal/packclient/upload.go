@@ -182,41 +182,55 @@ func encodeFrame(ctx context.Context, destination []byte, frame framePlan, read 
 // storeReplicas uploads the pack to f + 1 nodes across zones, and adds the receipts to record.
 func (c *Client) storeReplicas(ctx context.Context, layout pack.Layout, data []byte, record *pb.Pack) error {
 	err := c.retryRequests(ctx, func() error {
-		membership := c.cluster.GetMembership()
-		var holders, candidates, suspects []*pb.Member
-		for _, member := range membership.GetMembers() {
-			switch {
-			case member.GetStatus() == pb.MemberStatus_MEMBER_STATUS_LEAVING:
-			case slices.ContainsFunc(record.Shards, func(shard *pb.Shard) bool { return shard.GetNodeId() == member.GetId() }):
-				holders = append(holders, member)
-			case c.health.isSuspect(member):
-				suspects = append(suspects, member)
-			default:
-				candidates = append(candidates, member)
+		// A round that stores a replica is followed by one under that holder's membership, which may be newer.
+		for membership := c.cluster.GetMembership(); ; {
+			responses, err := c.addReplicas(ctx, membership, layout, data, record.Shards)
+			for _, response := range responses {
+				record.Shards, membership = append(record.Shards, response.GetReceipt()), response.GetMembership()
 			}
+			if len(responses) > 0 {
+				continue
+			}
+			if apierror.HasCode(err, apierror.NoSpace) {
+				return backoff.Permanent(err)
+			}
+			return err
 		}
-		candidates = append(SpreadOverZones(shuffleMembers(candidates), holders), shuffleMembers(suspects)...)
-		receipts := make([]*pb.Shard, len(candidates))
-		succeeded, err := c.runHedged(ctx, hedgedRequest{
-			candidates: candidates, requiredCount: max(0, redundancy.CountToleratedFailures(membership)+1-len(holders)),
-			getDelay: getUploadHedgeDelay,
-			attempt: func(ctx context.Context, index int) (err error) {
-				receipts[index], err = c.PutShard(ctx, candidates[index], layout.GetShardHeader(0), data)
-				return err
-			},
-		})
-		for _, index := range succeeded {
-			record.Shards = append(record.Shards, receipts[index])
-		}
-		if apierror.HasCode(err, apierror.NoSpace) {
-			return backoff.Permanent(err)
-		}
-		return err
 	})
 	if err != nil {
 		return fmt.Errorf("upload pack %s: %w", layout.PackID, err)
 	}
 	return nil
+}
+
+// addReplicas stores as many replicas as receipts lacks under membership. It returns the successes, also with an error.
+func (c *Client) addReplicas(ctx context.Context, membership *pb.Membership, layout pack.Layout, data []byte, receipts []*pb.Shard) ([]*pb.PutShardResponse, error) {
+	var holders, candidates, suspects []*pb.Member
+	for _, member := range membership.GetMembers() {
+		switch {
+		case member.GetStatus() == pb.MemberStatus_MEMBER_STATUS_LEAVING:
+		case slices.ContainsFunc(receipts, func(receipt *pb.Shard) bool { return receipt.GetNodeId() == member.GetId() }):
+			holders = append(holders, member)
+		case c.health.isSuspect(member):
+			suspects = append(suspects, member)
+		default:
+			candidates = append(candidates, member)
+		}
+	}
+	requiredCount := redundancy.CountToleratedFailures(membership) + 1 - len(holders)
+	if requiredCount <= 0 {
+		return nil, nil
+	}
+	candidates = append(SpreadOverZones(shuffleMembers(candidates), holders), shuffleMembers(suspects)...)
+	responses := make([]*pb.PutShardResponse, len(candidates))
+	_, err := c.runHedged(ctx, hedgedRequest{
+		candidates: candidates, requiredCount: requiredCount, getDelay: getUploadHedgeDelay,
+		attempt: func(ctx context.Context, index int) (err error) {
+			responses[index], err = c.PutShard(ctx, candidates[index], layout.GetShardHeader(0), data)
+			return err
+		},
+	})
+	return slices.DeleteFunc(responses, func(response *pb.PutShardResponse) bool { return response == nil }), err
 }
 
 // getUploadHedgeDelay compares the replicas of one pack with each other, because no fixed time

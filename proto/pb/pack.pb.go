@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PutShardResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *Shard                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The node's membership. An uploader whose own is out of date learns from it how many replicas to write.
+	Membership    *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutShardResponse) Reset() {
+	*x = PutShardResponse{}
+	mi := &file_pack_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutShardResponse) ProtoMessage() {}
+
+func (x *PutShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pack_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutShardResponse.ProtoReflect.Descriptor instead.
+func (*PutShardResponse) Descriptor() ([]byte, []int) {
+	return file_pack_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PutShardResponse) GetReceipt() *Shard {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *PutShardResponse) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 type ResolveChunksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in StorageService.
@@ -34,7 +87,7 @@ type ResolveChunksRequest struct {
 
 func (x *ResolveChunksRequest) Reset() {
 	*x = ResolveChunksRequest{}
-	mi := &file_pack_proto_msgTypes[0]
+	mi := &file_pack_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +99,7 @@ func (x *ResolveChunksRequest) String() string {
 func (*ResolveChunksRequest) ProtoMessage() {}
 
 func (x *ResolveChunksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[0]
+	mi := &file_pack_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +112,7 @@ func (x *ResolveChunksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveChunksRequest.ProtoReflect.Descriptor instead.
 func (*ResolveChunksRequest) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{0}
+	return file_pack_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ResolveChunksRequest) GetMinIndex() uint64 {
@@ -93,15 +146,17 @@ type ResolveChunksResponse struct {
 	FrameOffsets []uint32 `protobuf:"varint,3,rep,packed,name=frame_offsets,json=frameOffsets,proto3" json:"frame_offsets,omitempty"`
 	FrameLengths []uint32 `protobuf:"varint,4,rep,packed,name=frame_lengths,json=frameLengths,proto3" json:"frame_lengths,omitempty"`
 	// The offset of the chunk in its decoded frame.
-	ChunkOffsets  []uint32       `protobuf:"varint,5,rep,packed,name=chunk_offsets,json=chunkOffsets,proto3" json:"chunk_offsets,omitempty"`
-	InlineChunks  []*InlineChunk `protobuf:"bytes,6,rep,name=inline_chunks,json=inlineChunks,proto3" json:"inline_chunks,omitempty"`
+	ChunkOffsets []uint32       `protobuf:"varint,5,rep,packed,name=chunk_offsets,json=chunkOffsets,proto3" json:"chunk_offsets,omitempty"`
+	InlineChunks []*InlineChunk `protobuf:"bytes,6,rep,name=inline_chunks,json=inlineChunks,proto3" json:"inline_chunks,omitempty"`
+	// Set with packs, whose holders the reader may not know yet.
+	Membership    *Membership `protobuf:"bytes,7,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveChunksResponse) Reset() {
 	*x = ResolveChunksResponse{}
-	mi := &file_pack_proto_msgTypes[1]
+	mi := &file_pack_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +168,7 @@ func (x *ResolveChunksResponse) String() string {
 func (*ResolveChunksResponse) ProtoMessage() {}
 
 func (x *ResolveChunksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[1]
+	mi := &file_pack_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +181,7 @@ func (x *ResolveChunksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveChunksResponse.ProtoReflect.Descriptor instead.
 func (*ResolveChunksResponse) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{1}
+	return file_pack_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ResolveChunksResponse) GetPacks() []*Pack {
@@ -171,6 +226,13 @@ func (x *ResolveChunksResponse) GetInlineChunks() []*InlineChunk {
 	return nil
 }
 
+func (x *ResolveChunksResponse) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 type GetStoreStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -179,7 +241,7 @@ type GetStoreStatusRequest struct {
 
 func (x *GetStoreStatusRequest) Reset() {
 	*x = GetStoreStatusRequest{}
-	mi := &file_pack_proto_msgTypes[2]
+	mi := &file_pack_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +253,7 @@ func (x *GetStoreStatusRequest) String() string {
 func (*GetStoreStatusRequest) ProtoMessage() {}
 
 func (x *GetStoreStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[2]
+	mi := &file_pack_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +266,7 @@ func (x *GetStoreStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStoreStatusRequest) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{2}
+	return file_pack_proto_rawDescGZIP(), []int{3}
 }
 
 type GetStoreStatusResponse struct {
@@ -219,7 +281,7 @@ type GetStoreStatusResponse struct {
 
 func (x *GetStoreStatusResponse) Reset() {
 	*x = GetStoreStatusResponse{}
-	mi := &file_pack_proto_msgTypes[3]
+	mi := &file_pack_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +293,7 @@ func (x *GetStoreStatusResponse) String() string {
 func (*GetStoreStatusResponse) ProtoMessage() {}
 
 func (x *GetStoreStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[3]
+	mi := &file_pack_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +306,7 @@ func (x *GetStoreStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStoreStatusResponse) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{3}
+	return file_pack_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetStoreStatusResponse) GetWritable() bool {
@@ -271,7 +333,7 @@ type CheckShardRequest struct {
 
 func (x *CheckShardRequest) Reset() {
 	*x = CheckShardRequest{}
-	mi := &file_pack_proto_msgTypes[4]
+	mi := &file_pack_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +345,7 @@ func (x *CheckShardRequest) String() string {
 func (*CheckShardRequest) ProtoMessage() {}
 
 func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[4]
+	mi := &file_pack_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +358,7 @@ func (x *CheckShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardRequest.ProtoReflect.Descriptor instead.
 func (*CheckShardRequest) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{4}
+	return file_pack_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckShardRequest) GetPack() *Pack {
@@ -321,7 +383,7 @@ type CheckShardResponse struct {
 
 func (x *CheckShardResponse) Reset() {
 	*x = CheckShardResponse{}
-	mi := &file_pack_proto_msgTypes[5]
+	mi := &file_pack_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +395,7 @@ func (x *CheckShardResponse) String() string {
 func (*CheckShardResponse) ProtoMessage() {}
 
 func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[5]
+	mi := &file_pack_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +408,7 @@ func (x *CheckShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckShardResponse.ProtoReflect.Descriptor instead.
 func (*CheckShardResponse) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{5}
+	return file_pack_proto_rawDescGZIP(), []int{6}
 }
 
 type MaintainStoreRequest struct {
@@ -361,7 +423,7 @@ type MaintainStoreRequest struct {
 
 func (x *MaintainStoreRequest) Reset() {
 	*x = MaintainStoreRequest{}
-	mi := &file_pack_proto_msgTypes[6]
+	mi := &file_pack_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +435,7 @@ func (x *MaintainStoreRequest) String() string {
 func (*MaintainStoreRequest) ProtoMessage() {}
 
 func (x *MaintainStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[6]
+	mi := &file_pack_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +448,7 @@ func (x *MaintainStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainStoreRequest.ProtoReflect.Descriptor instead.
 func (*MaintainStoreRequest) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{6}
+	return file_pack_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MaintainStoreRequest) GetWorkspaceId() []byte {
@@ -411,7 +473,7 @@ type MaintainStoreResponse struct {
 
 func (x *MaintainStoreResponse) Reset() {
 	*x = MaintainStoreResponse{}
-	mi := &file_pack_proto_msgTypes[7]
+	mi := &file_pack_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +485,7 @@ func (x *MaintainStoreResponse) String() string {
 func (*MaintainStoreResponse) ProtoMessage() {}
 
 func (x *MaintainStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_pack_proto_msgTypes[7]
+	mi := &file_pack_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +498,7 @@ func (x *MaintainStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainStoreResponse.ProtoReflect.Descriptor instead.
 func (*MaintainStoreResponse) Descriptor() ([]byte, []int) {
-	return file_pack_proto_rawDescGZIP(), []int{7}
+	return file_pack_proto_rawDescGZIP(), []int{8}
 }
 
 var File_pack_proto protoreflect.FileDescriptor
@@ -444,18 +506,26 @@ var File_pack_proto protoreflect.FileDescriptor
 const file_pack_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pack.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\"n\n" +
+	"pack.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\"u\n" +
+	"\x10PutShardResponse\x12*\n" +
+	"\areceipt\x18\x01 \x01(\v2\x10.snapws.v1.ShardR\areceipt\x125\n" +
+	"\n" +
+	"membership\x18\x02 \x01(\v2\x15.snapws.v1.MembershipR\n" +
+	"membership\"n\n" +
 	"\x14ResolveChunksRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x16\n" +
-	"\x06hashes\x18\x03 \x01(\fR\x06hashes\"\x8d\x02\n" +
+	"\x06hashes\x18\x03 \x01(\fR\x06hashes\"\xc4\x02\n" +
 	"\x15ResolveChunksResponse\x12%\n" +
 	"\x05packs\x18\x01 \x03(\v2\x0f.snapws.v1.PackR\x05packs\x12!\n" +
 	"\fpack_numbers\x18\x02 \x03(\rR\vpackNumbers\x12#\n" +
 	"\rframe_offsets\x18\x03 \x03(\rR\fframeOffsets\x12#\n" +
 	"\rframe_lengths\x18\x04 \x03(\rR\fframeLengths\x12#\n" +
 	"\rchunk_offsets\x18\x05 \x03(\rR\fchunkOffsets\x12;\n" +
-	"\rinline_chunks\x18\x06 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\"\x17\n" +
+	"\rinline_chunks\x18\x06 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\x125\n" +
+	"\n" +
+	"membership\x18\a \x01(\v2\x15.snapws.v1.MembershipR\n" +
+	"membership\"\x17\n" +
 	"\x15GetStoreStatusRequest\"P\n" +
 	"\x16GetStoreStatusResponse\x12\x1a\n" +
 	"\bwritable\x18\x01 \x01(\bR\bwritable\x12\x1a\n" +
@@ -487,36 +557,42 @@ func file_pack_proto_rawDescGZIP() []byte {
 	return file_pack_proto_rawDescData
 }
 
-var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_pack_proto_goTypes = []any{
-	(*ResolveChunksRequest)(nil),   // 0: snapws.v1.ResolveChunksRequest
-	(*ResolveChunksResponse)(nil),  // 1: snapws.v1.ResolveChunksResponse
-	(*GetStoreStatusRequest)(nil),  // 2: snapws.v1.GetStoreStatusRequest
-	(*GetStoreStatusResponse)(nil), // 3: snapws.v1.GetStoreStatusResponse
-	(*CheckShardRequest)(nil),      // 4: snapws.v1.CheckShardRequest
-	(*CheckShardResponse)(nil),     // 5: snapws.v1.CheckShardResponse
-	(*MaintainStoreRequest)(nil),   // 6: snapws.v1.MaintainStoreRequest
-	(*MaintainStoreResponse)(nil),  // 7: snapws.v1.MaintainStoreResponse
-	(*Pack)(nil),                   // 8: snapws.v1.Pack
-	(*InlineChunk)(nil),            // 9: snapws.v1.InlineChunk
+	(*PutShardResponse)(nil),       // 0: snapws.v1.PutShardResponse
+	(*ResolveChunksRequest)(nil),   // 1: snapws.v1.ResolveChunksRequest
+	(*ResolveChunksResponse)(nil),  // 2: snapws.v1.ResolveChunksResponse
+	(*GetStoreStatusRequest)(nil),  // 3: snapws.v1.GetStoreStatusRequest
+	(*GetStoreStatusResponse)(nil), // 4: snapws.v1.GetStoreStatusResponse
+	(*CheckShardRequest)(nil),      // 5: snapws.v1.CheckShardRequest
+	(*CheckShardResponse)(nil),     // 6: snapws.v1.CheckShardResponse
+	(*MaintainStoreRequest)(nil),   // 7: snapws.v1.MaintainStoreRequest
+	(*MaintainStoreResponse)(nil),  // 8: snapws.v1.MaintainStoreResponse
+	(*Shard)(nil),                  // 9: snapws.v1.Shard
+	(*Membership)(nil),             // 10: snapws.v1.Membership
+	(*Pack)(nil),                   // 11: snapws.v1.Pack
+	(*InlineChunk)(nil),            // 12: snapws.v1.InlineChunk
 }
 var file_pack_proto_depIdxs = []int32{
-	8, // 0: snapws.v1.ResolveChunksResponse.packs:type_name -> snapws.v1.Pack
-	9, // 1: snapws.v1.ResolveChunksResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	8, // 2: snapws.v1.CheckShardRequest.pack:type_name -> snapws.v1.Pack
-	0, // 3: snapws.v1.PackService.ResolveChunks:input_type -> snapws.v1.ResolveChunksRequest
-	2, // 4: snapws.v1.PackService.GetStoreStatus:input_type -> snapws.v1.GetStoreStatusRequest
-	4, // 5: snapws.v1.PackService.CheckShard:input_type -> snapws.v1.CheckShardRequest
-	6, // 6: snapws.v1.PackService.MaintainStore:input_type -> snapws.v1.MaintainStoreRequest
-	1, // 7: snapws.v1.PackService.ResolveChunks:output_type -> snapws.v1.ResolveChunksResponse
-	3, // 8: snapws.v1.PackService.GetStoreStatus:output_type -> snapws.v1.GetStoreStatusResponse
-	5, // 9: snapws.v1.PackService.CheckShard:output_type -> snapws.v1.CheckShardResponse
-	7, // 10: snapws.v1.PackService.MaintainStore:output_type -> snapws.v1.MaintainStoreResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9,  // 0: snapws.v1.PutShardResponse.receipt:type_name -> snapws.v1.Shard
+	10, // 1: snapws.v1.PutShardResponse.membership:type_name -> snapws.v1.Membership
+	11, // 2: snapws.v1.ResolveChunksResponse.packs:type_name -> snapws.v1.Pack
+	12, // 3: snapws.v1.ResolveChunksResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	10, // 4: snapws.v1.ResolveChunksResponse.membership:type_name -> snapws.v1.Membership
+	11, // 5: snapws.v1.CheckShardRequest.pack:type_name -> snapws.v1.Pack
+	1,  // 6: snapws.v1.PackService.ResolveChunks:input_type -> snapws.v1.ResolveChunksRequest
+	3,  // 7: snapws.v1.PackService.GetStoreStatus:input_type -> snapws.v1.GetStoreStatusRequest
+	5,  // 8: snapws.v1.PackService.CheckShard:input_type -> snapws.v1.CheckShardRequest
+	7,  // 9: snapws.v1.PackService.MaintainStore:input_type -> snapws.v1.MaintainStoreRequest
+	2,  // 10: snapws.v1.PackService.ResolveChunks:output_type -> snapws.v1.ResolveChunksResponse
+	4,  // 11: snapws.v1.PackService.GetStoreStatus:output_type -> snapws.v1.GetStoreStatusResponse
+	6,  // 12: snapws.v1.PackService.CheckShard:output_type -> snapws.v1.CheckShardResponse
+	8,  // 13: snapws.v1.PackService.MaintainStore:output_type -> snapws.v1.MaintainStoreResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_pack_proto_init() }
@@ -532,7 +608,7 @@ func file_pack_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pack_proto_rawDesc), len(file_pack_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,7 +47,7 @@ func (s *Store) handlePut(writer http.ResponseWriter, request *http.Request) {
 	body := &timedReader{controller: http.NewResponseController(writer), source: request.Body}
 	receipt, err := s.receiveShard(request, body)
 	if err == nil {
-		writeMessage(writer, http.StatusOK, receipt)
+		writeMessage(writer, http.StatusOK, &pb.PutShardResponse{Receipt: receipt, Membership: s.config.Replica.GetMembership()})
 		return
 	}
 	if apierror.HasCode(err, apierror.NoSpace) {

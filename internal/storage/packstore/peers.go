@@ -126,3 +126,9 @@ func (s *Store) getClusterView() clusterView {
 	}
 	return view
 }
+
+// ListWritableMembers probes all members, and returns those that accept shards.
+func (s *Store) ListWritableMembers(ctx context.Context) []*pb.Member {
+	s.probePeers(ctx)
+	return s.getClusterView().writable
+}

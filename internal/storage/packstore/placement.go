@@ -155,8 +155,9 @@ func (s *Store) writeShards(ctx context.Context, record *pb.Pack, plan *placemen
 	receipts := make([]*pb.Shard, len(plan.writes))
 	group, ctx := errgroup.WithContext(ctx)
 	for position, write := range plan.writes {
-		group.Go(func() (err error) {
-			receipts[position], err = s.config.Client.PutShard(ctx, write.member, plan.layout.GetShardHeader(write.index), shards[write.index])
+		group.Go(func() error {
+			response, err := s.config.Client.PutShard(ctx, write.member, plan.layout.GetShardHeader(write.index), shards[write.index])
+			receipts[position] = response.GetReceipt()
 			return err
 		})
 	}

@@ -128,6 +128,9 @@ func (s *Store) resolveChunks(ctx context.Context, workspaceID id.Workspace, has
 			response.FrameOffsets[hashIndex], response.FrameLengths[hashIndex] = location.FrameOffset, location.FrameLength
 		})
 	}
+	if len(response.Packs) > 0 {
+		response.Membership = s.config.Replica.GetMembership()
+	}
 	return response, nil
 }
 

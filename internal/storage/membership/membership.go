@@ -1,0 +1,236 @@
+// Package membership adds and removes storage nodes while I1 stays true.
+//
+// A change has three steps. The leader logs the target: a joining learner, or a voter
+// marked as leaving. From that entry on, apply accepts only packs that are durable under
+// both the current and the target membership. The pack stores backfill the older packs.
+// Once every pack passes that test, the leader promotes or removes the member.
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	minCheckInterval = 100 * time.Millisecond
+	changeTimeout    = 10 * time.Second
+
+	voter   = pb.MemberStatus_MEMBER_STATUS_VOTER
+	joining = pb.MemberStatus_MEMBER_STATUS_JOINING
+	leaving = pb.MemberStatus_MEMBER_STATUS_LEAVING
+)
+
+// Group is this node's member of the Raft group. Its errors are classified by apierror.
+type Group interface {
+	// CheckLeader fails with not_leader on any other node.
+	CheckLeader() error
+	GetMembership() *pb.Membership
+	ReadIndex(context.Context) (uint64, error)
+	// CheckRunning fails unless member answers at its address, under its name.
+	CheckRunning(context.Context, *pb.Member) error
+	AddMember(context.Context, *pb.Member) error
+	PromoteMember(ctx context.Context, nodeID uint64) error
+	MarkLeaving(ctx context.Context, nodeID uint64) error
+	RemoveMember(ctx context.Context, nodeID uint64) error
+}
+
+// Packs is this node's pack store.
+type Packs interface {
+	ScanCatalog(context.Context, func(*pb.Pack, pack.Layout) error) error
+	ListWritableMembers(context.Context) []*pb.Member
+}
+
+// Controller implements MembershipService, and completes changes while this node leads.
+type Controller struct {
+	group Group
+	packs Packs
+	// mutex makes each check and the change that depends on it one step.
+	mutex sync.Mutex
+	// obstacle says why Run has not completed the pending changes.
+	obstacle atomic.Pointer[string]
+}
+
+// New returns a Controller.
+func New(group Group, packs Packs) *Controller {
+	controller := &Controller{group: group, packs: packs}
+	controller.obstacle.Store(new("the first check of the catalog"))
+	return controller
+}
+
+// Run completes pending changes until ctx ends. They are in the log, so a new leader continues them.
+func (c *Controller) Run(ctx context.Context) error {
+	for delay := minCheckInterval; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(delay):
+		}
+		startTime := time.Now()
+		isPending := slices.ContainsFunc(c.group.GetMembership().GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != voter })
+		obstacle := "the next check of the catalog"
+		if isPending && c.group.CheckLeader() == nil {
+			if err := c.completeChanges(ctx); err != nil {
+				obstacle = err.Error()
+			}
+		}
+		c.obstacle.Store(&obstacle)
+		delay = min(max(minCheckInterval, 5*time.Since(startTime)), 5*time.Second)
+	}
+}
+
+// completeChanges makes at most one change, because each alters what the next one requires.
+func (c *Controller) completeChanges(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	membership, err := c.readMembership(ctx)
+	if err == nil {
+		err = c.checkBackfilled(ctx, membership)
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	var errs []error
+	for _, member := range membership.GetMembers() {
+		switch member.GetStatus() {
+		case joining:
+			err = c.group.PromoteMember(ctx, member.GetId())
+		case leaving:
+			err = c.group.RemoveMember(ctx, member.GetId())
+		default:
+			continue
+		}
+		if err == nil {
+			slog.Info("a membership change is complete", "member", member.GetName(), "was", member.GetStatus().String())
+			return nil
+		}
+		errs = append(errs, fmt.Errorf("member %q: %w", member.GetName(), err))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Controller) readMembership(ctx context.Context) (*pb.Membership, error) {
+	if err := c.group.CheckLeader(); err != nil {
+		return nil, err
+	}
+	_, err := c.group.ReadIndex(ctx)
+	return c.group.GetMembership(), err
+}
+
+// checkBackfilled fails as unavailable unless every pack is durable under membership without its leaving members.
+func (c *Controller) checkBackfilled(ctx context.Context, membership *pb.Membership) error {
+	pendingCount := 0
+	err := c.packs.ScanCatalog(ctx, func(record *pb.Pack, _ pack.Layout) error {
+		if !redundancy.IsDurable(membership, record, func(_ *pb.Shard, member *pb.Member) bool { return member.GetStatus() != leaving }) {
+			pendingCount++
+		}
+		return nil
+	})
+	if err == nil && pendingCount > 0 {
+		err = apierror.New(apierror.Unavailable, "the backfill of %d packs", pendingCount)
+	}
+	return err
+}
+
+// checkWritable refuses a target under which uploads would fail, because fewer than f + 1 staying members accept shards now.
+func (c *Controller) checkWritable(ctx context.Context, target *pb.Membership) error {
+	writable := slices.DeleteFunc(c.packs.ListWritableMembers(ctx), func(member *pb.Member) bool {
+		return redundancy.FindMember(target, member.GetId()).GetStatus() == leaving
+	})
+	if requiredCount := redundancy.CountToleratedFailures(target) + 1; len(writable) < requiredCount {
+		return apierror.New(apierror.Unavailable, "the change requires %d other storage nodes that are running and have free space, and there are %d", requiredCount, len(writable))
+	}
+	return nil
+}
+
+func (c *Controller) describeProgress(isComplete func(*pb.Membership) bool) *pb.MembershipProgress {
+	progress := &pb.MembershipProgress{Membership: c.group.GetMembership()}
+	if !isComplete(progress.Membership) {
+		progress.WaitingFor = *c.obstacle.Load()
+	}
+	return progress
+}
+
+// AddMember starts the join of a node that is running already.
+func (c *Controller) AddMember(ctx context.Context, request *pb.AddMemberRequest) (*pb.MembershipProgress, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	membership, err := c.readMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	added := &pb.Member{
+		Id: request.GetMember().GetId(), Name: request.GetMember().GetName(), Zone: request.GetMember().GetZone(), Address: request.GetMember().GetAddress(), Status: joining,
+	}
+	switch existing := redundancy.FindMember(membership, added.Id); {
+	case existing == nil:
+		err = c.group.CheckRunning(ctx, added)
+		if err == nil {
+			err = c.checkWritable(ctx, &pb.Membership{Members: append(slices.Clone(membership.GetMembers()), added)})
+		}
+		if err == nil {
+			err = c.group.AddMember(ctx, added)
+		}
+	case existing.GetName() != added.Name:
+		err = apierror.New(apierror.AlreadyExists, "node ID %d belongs to member %q", added.Id, existing.GetName())
+	case existing.GetStatus() == leaving:
+		err = apierror.New(apierror.InvalidArgument, "member %q is leaving, and can return only with a new identity", added.Name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.describeProgress(func(membership *pb.Membership) bool {
+		member := redundancy.FindMember(membership, added.Id)
+		return member != nil && member.GetStatus() == voter
+	}), nil
+}
+
+// RemoveMember starts the removal of a member, which may be dead. It is complete for a name that is not a member.
+func (c *Controller) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequest) (*pb.MembershipProgress, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	membership, err := c.readMembership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	hasName := func(member *pb.Member) bool { return member.GetName() == request.GetName() }
+	if index := slices.IndexFunc(membership.GetMembers(), hasName); index >= 0 {
+		target := proto.CloneOf(membership)
+		switch member := target.Members[index]; member.GetStatus() {
+		case voter:
+			member.Status = leaving
+			if err = c.checkWritable(ctx, target); err == nil {
+				err = c.group.MarkLeaving(ctx, member.GetId())
+			}
+		case joining:
+			// A learner has no leaving state, and its shards may count. A running one is promoted first.
+			// The pack stores soon stop counting a dead one, and replace its shards.
+			target.Members = slices.Delete(target.Members, index, index+1)
+			if c.group.CheckRunning(ctx, member) == nil {
+				break
+			}
+			if err := c.checkBackfilled(ctx, target); err != nil {
+				return &pb.MembershipProgress{Membership: membership, WaitingFor: err.Error()}, nil
+			}
+			err = c.group.RemoveMember(ctx, member.GetId())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.describeProgress(func(membership *pb.Membership) bool { return !slices.ContainsFunc(membership.GetMembers(), hasName) }), nil
+}

@@ -1,0 +1,111 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// chunkUse is the first file that needs a chunk.
+type chunkUse struct {
+	generation uint64
+	path       string
+}
+
+func (u chunkUse) String() string { return fmt.Sprintf("generation %d, file %q", u.generation, u.path) }
+
+type chunkUses map[chunk.Ref]chunkUse
+
+// workspaceSnapshot is what one consistent state says about a workspace.
+type workspaceSnapshot struct {
+	manifestProblems, chunkProblems []string
+	// packedChunks are the needed chunks that are not inline, so packs must have them.
+	packedChunks chunkUses
+	packs        []*pb.Pack
+}
+
+// readSnapshot checks every retained generation and its inline chunks. If subset is not nil, it ignores other chunks.
+func readSnapshot(ctx context.Context, view *state.View, workspaceID id.Workspace, subset chunkUses) (*workspaceSnapshot, error) {
+	snapshot := &workspaceSnapshot{packedChunks: chunkUses{}}
+	var tree manifest.Tree
+	var previous uint64
+	err := view.VisitGenerations(workspaceID, func(info *pb.GenerationInfo) error {
+		var changes []manifest.Entry
+		request := &pb.ReadManifestRequest{WorkspaceId: workspaceID.Bytes(), FromGeneration: previous, ToGeneration: info.GetGeneration()}
+		err := view.ReadManifest(request, func(page *pb.ManifestPage) error {
+			for _, message := range page.GetEntries() {
+				if entry, err := manifest.FromProto(message); err != nil {
+					snapshot.reportGeneration(info, err)
+				} else {
+					changes = append(changes, entry)
+				}
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+		tree, previous = tree.Apply(changes), info.GetGeneration()
+		snapshot.reportGeneration(info, cmp.Or(tree.ValidateChanges(changes), compareTotals(tree, info)))
+		for _, entry := range changes {
+			for _, ref := range entry.AllChunks() {
+				_, isListed := snapshot.packedChunks[ref]
+				if _, isInSubset := subset[ref]; !isListed && (subset == nil || isInSubset) {
+					snapshot.packedChunks[ref] = chunkUse{generation: previous, path: entry.Path}
+				}
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		err = snapshot.checkInlineChunks(view, workspaceID)
+	}
+	if err == nil {
+		snapshot.packs, err = view.ListWorkspacePacks(workspaceID)
+	}
+	return snapshot, err
+}
+
+func (s *workspaceSnapshot) reportGeneration(info *pb.GenerationInfo, err error) {
+	if err != nil {
+		s.manifestProblems = append(s.manifestProblems, fmt.Sprintf("generation %d: %v", info.GetGeneration(), err))
+	}
+}
+
+func compareTotals(tree manifest.Tree, info *pb.GenerationInfo) error {
+	digest := tree.Digest()
+	if bytes.Equal(digest[:], info.GetDigest()) && int64(tree.Len()) == info.GetEntryCount() && tree.TotalBytes() == info.GetTotalBytes() {
+		return nil
+	}
+	return fmt.Errorf("the manifest has digest %s, %d entries and %d bytes, expected %x, %d and %d",
+		digest, tree.Len(), tree.TotalBytes(), info.GetDigest(), info.GetEntryCount(), info.GetTotalBytes())
+}
+
+// checkInlineChunks verifies the inline chunks among packedChunks, and removes them from it.
+func (s *workspaceSnapshot) checkInlineChunks(view *state.View, workspaceID id.Workspace) error {
+	for ref, use := range s.packedChunks {
+		encoded, err := view.GetInlineChunk(workspaceID, ref.Hash)
+		if err != nil {
+			return err
+		}
+		if encoded == nil {
+			continue
+		}
+		delete(s.packedChunks, ref)
+		_, data, err := chunk.DecodeVerified(ref.Hash[:], encoded)
+		if err == nil && len(data) != ref.Size {
+			err = fmt.Errorf("chunk %s has %d bytes, expected %d", ref.Hash, len(data), ref.Size)
+		}
+		if err != nil {
+			s.chunkProblems = append(s.chunkProblems, fmt.Sprintf("%s: inline %v", use, err))
+		}
+	}
+	return nil
+}
