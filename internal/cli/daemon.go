@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quillfern/snapws/internal/pidfile"
+)
+
+const settingsHelp = `
+
+Each flag can also be set in the environment (--data-dir as SNAPWS_DATA_DIR), or in the
+TOML file that --config names (data-dir = "..."). A flag overrides the environment, which
+overrides the file. SIGTERM stops the node. Logs go to standard error.`
+
+// nodeSettings points to the fields that the configuration of every kind of node has.
+type nodeSettings struct {
+	dataDirectory, identityDirectory, listenAddress, metricsAddress *string
+}
+
+// newNodeCommand returns a command that runs a node in the foreground.
+func (a *app) newNodeCommand(name, description, example, defaultListenAddress string, settings nodeSettings, run func(context.Context) error) *cobra.Command {
+	var configPath, pidPath, logFormat string
+	var logLevel slog.Level
+	var command *cobra.Command
+	command = a.newCommand(name, description+settingsHelp, example, func(ctx context.Context, _ []string) error {
+		if err := applyEnvironment(command.Flags()); err != nil {
+			return err
+		}
+		if err := applyConfigFile(command.Flags(), configPath); err != nil {
+			return err
+		}
+		if *settings.dataDirectory == "" || *settings.identityDirectory == "" {
+			return newUsageError("--data-dir and --identity-dir are required")
+		}
+		options := &slog.HandlerOptions{Level: logLevel}
+		var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+		if logFormat == "json" {
+			handler = slog.NewJSONHandler(os.Stderr, options)
+		}
+		slog.SetDefault(slog.New(handler))
+		if pidPath != "" {
+			if err := pidfile.Acquire(ctx, pidPath); err != nil {
+				return err
+			}
+		}
+		slog.Info("starting", "role", name, "version", getVersion(), "pid", os.Getpid())
+		if err := run(ctx); err != nil && (ctx.Err() == nil || !errors.Is(err, ctx.Err()) && !errors.Is(err, context.Cause(ctx))) {
+			return err
+		}
+		slog.Info("stopped", "cause", context.Cause(ctx))
+		return nil
+	})
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "read settings from this TOML `file`")
+	flags.StringVar(settings.dataDirectory, "data-dir", "", "`directory` of the node's data (required)")
+	flags.StringVar(settings.identityDirectory, "identity-dir", "", "`directory` of the node's certificate, outside --data-dir (required)")
+	flags.StringVar(settings.listenAddress, "listen", defaultListenAddress, "`address` that serves other nodes, with mutual TLS")
+	flags.StringVar(settings.metricsAddress, "metrics-listen", "", "`address` that serves /metrics, /healthz, /readyz and /debug/pprof, without TLS")
+	flags.StringVar(&pidPath, "pid-file", "", "write the process ID to this `file`, and lock it")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
+	addChoiceFlag(command, &logFormat, "log-format", "format of the log (default text)", "text", "json")
+	return command
+}
+
+// isSetting excludes the flags that describe one invocation.
+func isSetting(flag *pflag.Flag) bool {
+	return flag != nil && flag.Name != "help" && flag.Name != "json" && flag.Name != "timeout"
+}
+
+// applyEnvironment sets each unset flag that has a variable.
+func applyEnvironment(flags *pflag.FlagSet) error {
+	var err error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "SNAPWS_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); err == nil && value != "" && !flag.Changed && isSetting(flag) {
+			if setErr := flags.Set(flag.Name, value); setErr != nil {
+				err = newUsageError("%s: %w", variable, setErr)
+			}
+		}
+	})
+	return err
+}
+
+// applyConfigFile sets each unset flag that the file at path names. An unknown key is an error.
+func applyConfigFile(flags *pflag.FlagSet, path string) error {
+	if path == "" {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return newUsageError("read --config: %w", err)
+	}
+	var values map[string]any
+	if err := toml.Unmarshal(data, &values); err != nil {
+		if decodeErr, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := decodeErr.Position()
+			return newUsageError("%q, line %d: %w", path, line, err)
+		}
+		return newUsageError("%q: %w", path, err)
+	}
+	for name, value := range values {
+		flag := flags.Lookup(name)
+		if !isSetting(flag) || name == "config" {
+			return newUsageError("%q has the unknown key %q", path, name)
+		}
+		switch value.(type) {
+		case string, int64, float64, bool:
+		default:
+			return newUsageError("%q: key %q must be a string, a number or a boolean", path, name)
+		}
+		if flag.Changed {
+			continue
+		}
+		if err := flags.Set(name, fmt.Sprint(value)); err != nil {
+			return newUsageError("%q: %w", path, err)
+		}
+	}
+	return nil
+}
