@@ -1,0 +1,281 @@
+// Package testcluster runs a cluster of real processes for one test.
+//
+// When the test ends it stops the nodes, removes their mounts and files, and fails the test
+// if a node panicked, reported a data race or exited unasked. A failed test prints the end of
+// each log. With SNAPWS_KEEP=1 it also keeps the cluster's directory.
+//
+// Methods fail the test on error, so only the test's own goroutine may call them.
+package testcluster
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/devcluster"
+	"github.com/quillfern/snapws/internal/identity"
+)
+
+// WaitTimeout bounds each wait for something that must happen. It detects a stall, and is no speed target.
+const WaitTimeout = 2 * time.Minute
+
+// The snapshot backends.
+const (
+	Overlay = "overlay"
+	Copy    = "copy"
+)
+
+// Config describes a cluster.
+type Config struct {
+	// The defaults are 3 storage nodes and 2 executors.
+	StorageCount, ExecutorCount int
+	// Backend is Overlay, Copy, or "" for the executor's choice. Without privilege, Overlay skips the test.
+	Backend                     string
+	StorageFlags, ExecutorFlags []string
+	// Binary defaults to GetBinary.
+	Binary string
+}
+
+// Cluster is a test's cluster.
+type Cluster struct {
+	// Directory holds everything, and is accessible to all users.
+	Directory string
+	Binary    string
+	Dev       *devcluster.Cluster
+	Storage   []*Node
+	Executors []*Node
+	t         testing.TB
+	pathCount atomic.Int64
+}
+
+// RequirePrivilege skips the test unless it can mount file systems. With SNAPWS_REQUIRE_OVERLAY=1 it fails instead.
+func RequirePrivilege(t testing.TB) {
+	t.Helper()
+	if HasPrivilege() {
+		return
+	}
+	const reason = "this test needs CAP_SYS_ADMIN and a kernel with overlayfs and EROFS"
+	require.NotEqual(t, "1", os.Getenv("SNAPWS_REQUIRE_OVERLAY"), reason)
+	t.Skip(reason)
+}
+
+// HasPrivilege reports whether this process can mount overlayfs and EROFS.
+func HasPrivilege() bool {
+	for _, name := range []string{"overlay", "erofs"} {
+		descriptor, err := unix.Fsopen(name, unix.FSOPEN_CLOEXEC)
+		if err != nil {
+			return false
+		}
+		unix.Close(descriptor)
+	}
+	return true
+}
+
+// RunOnEachBackend runs test as a subtest for Overlay and for Copy.
+func RunOnEachBackend(t *testing.T, test func(t *testing.T, backend string)) {
+	for _, backend := range []string{Overlay, Copy} {
+		t.Run(backend, func(t *testing.T) { test(t, backend) })
+	}
+}
+
+// Start returns a cluster whose nodes are all ready.
+func Start(t testing.TB, config Config) *Cluster {
+	t.Helper()
+	c := Init(t, config)
+	c.StartAll()
+	return c
+}
+
+// Init creates a cluster without starting it.
+func Init(t testing.TB, config Config) *Cluster {
+	t.Helper()
+	if config.Backend == Overlay {
+		RequirePrivilege(t)
+	}
+	if config.Binary == "" {
+		config.Binary = GetBinary(t)
+	}
+	directory, err := os.MkdirTemp("", "snapws-test")
+	require.NoError(t, err)
+	directory, err = filepath.EvalSymlinks(directory)
+	require.NoError(t, err)
+	c := &Cluster{Directory: directory, Binary: filepath.Join(directory, "snapws"), t: t}
+	t.Cleanup(c.cleanUp)
+	require.NoError(t, os.Chmod(directory, 0o755))
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "work"), 0o755))
+	installBinary(t, config.Binary, c.Binary)
+	c.Dev, err = devcluster.Init(t.Context(), devcluster.Config{
+		Directory: directory, Binary: c.Binary, KillOnExit: true,
+		StorageCount: cmp.Or(config.StorageCount, 3), ExecutorCount: cmp.Or(config.ExecutorCount, 2), StorageFlags: config.StorageFlags,
+		ExecutorFlags: append([]string{"--backend", cmp.Or(config.Backend, "auto")}, config.ExecutorFlags...),
+	})
+	require.NoError(t, err)
+	for _, node := range c.Dev.Nodes {
+		c.AddNode(node)
+	}
+	return c
+}
+
+// AddNode makes the cluster responsible for a node that is not running yet.
+func (c *Cluster) AddNode(process *devcluster.Node) *Node {
+	node := &Node{Node: process, t: c.t}
+	if node.Role == identity.Storage {
+		c.Storage = append(c.Storage, node)
+	} else {
+		node.Client = client.New(node.Socket)
+		c.Executors = append(c.Executors, node)
+	}
+	return node
+}
+
+// ListNodes returns the storage nodes and then the executors.
+func (c *Cluster) ListNodes() []*Node { return slices.Concat(c.Storage, c.Executors) }
+
+// StartAll starts the nodes that are not running, and waits until all are ready.
+func (c *Cluster) StartAll() {
+	c.t.Helper()
+	for _, nodes := range [][]*Node{c.Storage, c.Executors} {
+		for _, node := range nodes {
+			node.Start()
+		}
+		for _, node := range nodes {
+			node.WaitReady()
+		}
+	}
+}
+
+// NewPath returns an unused path for a mount or a scratch directory. Any goroutine may call it.
+func (c *Cluster) NewPath() string {
+	return filepath.Join(c.Directory, "work", fmt.Sprint(c.pathCount.Add(1)))
+}
+
+// NewDirectory creates an empty directory at NewPath.
+func (c *Cluster) NewDirectory() string {
+	c.t.Helper()
+	path := c.NewPath()
+	require.NoError(c.t, os.Mkdir(path, 0o755))
+	return path
+}
+
+// Create creates workspace through the first executor, from a directory or, with "", empty.
+func (c *Cluster) Create(workspace, from string) {
+	c.t.Helper()
+	_, err := c.Executors[0].Client.Create(c.t.Context(), workspace, client.CreateOptions{From: from})
+	require.NoError(c.t, err)
+}
+
+// Mount mounts workspace at a new path on executor.
+func (c *Cluster) Mount(executor *Node, workspace string, options client.MountOptions) client.Mount {
+	c.t.Helper()
+	mount, err := executor.Client.Mount(c.t.Context(), workspace, c.NewPath(), options)
+	require.NoError(c.t, err)
+	return mount
+}
+
+// RunCLI runs snapws against executor, and returns its standard output and exit code. It logs standard error.
+func (c *Cluster) RunCLI(executor *Node, arguments ...string) (output string, exitCode int) {
+	c.t.Helper()
+	command := exec.CommandContext(c.t.Context(), c.Binary, arguments...)
+	var standardError bytes.Buffer
+	command.Env, command.Stderr = append(os.Environ(), "SNAPWS_SOCKET="+executor.Socket), &standardError
+	data, err := command.Output()
+	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
+		require.NoError(c.t, err)
+	}
+	if standardError.Len() > 0 {
+		c.t.Logf("snapws %q: %s", arguments, &standardError)
+	}
+	return string(data), command.ProcessState.ExitCode()
+}
+
+// FindLeader returns the leader that the first answering executor names, or nil. Any goroutine may call it.
+func (c *Cluster) FindLeader(ctx context.Context) *Node {
+	for _, executor := range c.Executors {
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		status, _ := executor.Client.GetClusterStatus(ctx) // An error leaves Leader empty.
+		cancel()
+		if index := slices.IndexFunc(c.Storage, func(node *Node) bool { return node.Name == status.Leader }); index >= 0 {
+			return c.Storage[index]
+		}
+	}
+	return nil
+}
+
+// WaitForLeader returns a leader that is running.
+func (c *Cluster) WaitForLeader() *Node {
+	c.t.Helper()
+	var leader *Node
+	WaitUntil(c.t, "a leader is elected", func() bool {
+		leader = c.FindLeader(c.t.Context())
+		return leader != nil && leader.IsRunning()
+	})
+	return leader
+}
+
+// WaitUntil polls isDone on the test's goroutine, and fails the test after WaitTimeout.
+func WaitUntil(t testing.TB, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(WaitTimeout); !isDone(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout after %v while waiting until %s", WaitTimeout, description)
+	}
+}
+
+// DetachMounts detaches every kernel mount that is at or under directory, or has its source there.
+func DetachMounts(directory string) error {
+	isInside := func(path string) bool { return strings.HasPrefix(path+"/", directory+"/") }
+	mounts, err := mountinfo.GetMounts(func(mount *mountinfo.Info) (skip, stop bool) {
+		return !isInside(mount.Mountpoint) && !isInside(mount.Source), false
+	})
+	for _, mount := range slices.Backward(mounts) {
+		// After EINVAL or ENOENT the mount is already gone.
+		if unmountErr := unix.Unmount(mount.Mountpoint, unix.MNT_DETACH); unmountErr != nil && unmountErr != unix.EINVAL && unmountErr != unix.ENOENT {
+			err = errors.Join(err, fmt.Errorf("unmount %q: %w", mount.Mountpoint, unmountErr))
+		}
+	}
+	return err
+}
+
+func (c *Cluster) cleanUp() {
+	c.t.Helper()
+	for _, node := range c.ListNodes() {
+		node.shutDown()
+	}
+	for _, node := range c.ListNodes() {
+		node.checkLog()
+	}
+	if c.t.Failed() {
+		for _, node := range c.ListNodes() {
+			c.t.Logf("end of the log of %s:\n%s", node.Name, node.readLogTail())
+		}
+	}
+	require.NoError(c.t, DetachMounts(c.Directory))
+	if c.t.Failed() && os.Getenv("SNAPWS_KEEP") == "1" {
+		c.t.Logf("kept %s", c.Directory)
+		return
+	}
+	removeTree(c.t, c.Directory)
+}
+
+// removeTree also removes directories that their owner cannot write.
+func removeTree(t testing.TB, directory string) {
+	t.Helper()
+	if os.RemoveAll(directory) != nil {
+		RunTool(t, "chmod", "-R", "u+rwX", directory)
+		require.NoError(t, os.RemoveAll(directory))
+	}
+}

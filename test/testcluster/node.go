@@ -1,0 +1,160 @@
+package testcluster
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/bench/scrape"
+	"github.com/quillfern/snapws/internal/devcluster"
+)
+
+const (
+	logTailBytes     = 3000
+	crashReportBytes = 8000
+)
+
+// Node is one process of a Cluster.
+type Node struct {
+	*devcluster.Node
+	// Client is nil for a storage node.
+	Client *client.Client
+	// MayExit allows the node to exit unasked, as it does after a failed write. Kill and Stop reset it.
+	MayExit   bool
+	t         testing.TB
+	isStarted bool
+}
+
+// Start starts the node unless it is running, and does not wait for it.
+func (n *Node) Start() {
+	n.t.Helper()
+	n.checkAlive()
+	require.NoError(n.t, n.Node.Start())
+	n.isStarted = true
+}
+
+func (n *Node) checkAlive() {
+	n.t.Helper()
+	if n.isStarted && !n.MayExit && !n.IsRunning() {
+		n.t.Errorf("%s exited unasked; its log ends with:\n%s", n.Name, n.readLogTail())
+	}
+}
+
+// WaitReady waits until the node serves requests and, for a storage node, has recovered.
+func (n *Node) WaitReady() {
+	n.t.Helper()
+	ctx, cancel := context.WithTimeout(n.t.Context(), WaitTimeout)
+	defer cancel()
+	require.NoError(n.t, n.Node.WaitReady(ctx))
+}
+
+// Kill sends SIGKILL and waits for the process to exit.
+func (n *Node) Kill() {
+	n.t.Helper()
+	n.endProcess(n.Node.Kill)
+}
+
+// Stop sends SIGTERM and waits for the process to exit.
+func (n *Node) Stop() {
+	n.t.Helper()
+	n.endProcess(n.Node.Stop)
+}
+
+func (n *Node) endProcess(end func(context.Context) error) {
+	n.t.Helper()
+	n.checkAlive()
+	n.isStarted, n.MayExit = false, false
+	// The test's context has ended when clean-up functions run.
+	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout)
+	defer cancel()
+	assert.NoError(n.t, end(ctx))
+}
+
+// Restart kills the node if it is running, starts it, and waits until it is ready.
+func (n *Node) Restart() {
+	n.t.Helper()
+	n.Kill()
+	n.Start()
+	n.WaitReady()
+}
+
+// Pause sends SIGSTOP.
+func (n *Node) Pause() {
+	n.t.Helper()
+	require.NoError(n.t, n.Signal(syscall.SIGSTOP))
+}
+
+// Resume sends SIGCONT.
+func (n *Node) Resume() {
+	n.t.Helper()
+	require.NoError(n.t, n.Signal(syscall.SIGCONT))
+}
+
+// Wipe kills the node and empties its data directory. An executor's kernel mounts go too.
+func (n *Node) Wipe() {
+	n.t.Helper()
+	n.Kill()
+	require.NoError(n.t, DetachMounts(n.DataDirectory))
+	entries, err := os.ReadDir(n.DataDirectory)
+	if !errors.Is(err, fs.ErrNotExist) {
+		require.NoError(n.t, err)
+	}
+	for _, entry := range entries {
+		removeTree(n.t, filepath.Join(n.DataDirectory, entry.Name()))
+	}
+}
+
+// SaveDisk kills the node and replaces the directory backup with a copy of its data directory.
+func (n *Node) SaveDisk(backup string) {
+	n.t.Helper()
+	n.Kill()
+	removeTree(n.t, backup)
+	RunTool(n.t, "cp", "-a", "--one-file-system", n.DataDirectory, backup)
+}
+
+// RestoreDisk kills the node and replaces its data with the copy that SaveDisk made.
+func (n *Node) RestoreDisk(backup string) {
+	n.t.Helper()
+	n.Wipe()
+	RunTool(n.t, "cp", "-a", backup+"/.", n.DataDirectory)
+}
+
+// ReadMetric returns the sum of the metric's series that have all labels, each given as "key=value".
+func (n *Node) ReadMetric(name string, labels ...string) float64 {
+	n.t.Helper()
+	metrics, err := scrape.ReadMetrics(n.t.Context(), n.MetricsURL)
+	require.NoError(n.t, err)
+	return metrics.SumSeries(name, labels...)
+}
+
+func (n *Node) shutDown() {
+	n.t.Helper()
+	n.Kill()
+	if n.Client != nil {
+		n.Client.Close()
+	}
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|http: panic serving`)
+
+func (n *Node) checkLog() {
+	n.t.Helper()
+	data, _ := os.ReadFile(n.LogFile) // A node that never started has no log.
+	if match := crashPattern.FindIndex(data); match != nil {
+		n.t.Errorf("%s crashed or has a data race:\n%s", n.Name, data[match[0]:min(len(data), match[0]+crashReportBytes)])
+	}
+}
+
+func (n *Node) readLogTail() []byte {
+	data, _ := os.ReadFile(n.LogFile) // A node that never started has no log.
+	return data[max(0, len(data)-logTailBytes):]
+}
