@@ -1430,6 +1430,147 @@ func (x *VerifyResponse) GetProblems() []string {
 	return nil
 }
 
+type AddMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddMemberRequest) Reset() {
+	*x = AddMemberRequest{}
+	mi := &file_storage_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddMemberRequest) ProtoMessage() {}
+
+func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
+func (*AddMemberRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AddMemberRequest) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+type RemoveMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveMemberRequest) Reset() {
+	*x = RemoveMemberRequest{}
+	mi := &file_storage_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveMemberRequest) ProtoMessage() {}
+
+func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
+func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RemoveMemberRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type MembershipProgress struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Membership *Membership            `protobuf:"bytes,1,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Empty once the change is complete.
+	WaitingFor    string `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipProgress) Reset() {
+	*x = MembershipProgress{}
+	mi := &file_storage_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipProgress) ProtoMessage() {}
+
+func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipProgress.ProtoReflect.Descriptor instead.
+func (*MembershipProgress) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *MembershipProgress) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *MembershipProgress) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
 var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
@@ -1527,7 +1668,17 @@ const file_storage_proto_rawDesc = "" +
 	"\rVerifyRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\",\n" +
 	"\x0eVerifyResponse\x12\x1a\n" +
-	"\bproblems\x18\x01 \x03(\tR\bproblems2\xf7\a\n" +
+	"\bproblems\x18\x01 \x03(\tR\bproblems\"=\n" +
+	"\x10AddMemberRequest\x12)\n" +
+	"\x06member\x18\x01 \x01(\v2\x11.snapws.v1.MemberR\x06member\")\n" +
+	"\x13RemoveMemberRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"l\n" +
+	"\x12MembershipProgress\x125\n" +
+	"\n" +
+	"membership\x18\x01 \x01(\v2\x15.snapws.v1.MembershipR\n" +
+	"membership\x12\x1f\n" +
+	"\vwaiting_for\x18\x02 \x01(\tR\n" +
+	"waitingFor2\x8f\t\n" +
 	"\x0eStorageService\x12@\n" +
 	"\aPropose\x12\x19.snapws.v1.ProposeRequest\x1a\x1a.snapws.v1.ProposeResponse\x12D\n" +
 	"\aReserve\x12\x19.snapws.v1.ReserveRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12a\n" +
@@ -1541,7 +1692,9 @@ const file_storage_proto_rawDesc = "" +
 	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12R\n" +
 	"\rGetNodeStatus\x12\x1f.snapws.v1.GetNodeStatusRequest\x1a .snapws.v1.GetNodeStatusResponse\x12@\n" +
 	"\aCollect\x12\x19.snapws.v1.CollectRequest\x1a\x1a.snapws.v1.CollectResponse\x12=\n" +
-	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponse\x12G\n" +
+	"\tAddMember\x12\x1b.snapws.v1.AddMemberRequest\x1a\x1d.snapws.v1.MembershipProgress\x12M\n" +
+	"\fRemoveMember\x12\x1e.snapws.v1.RemoveMemberRequest\x1a\x1d.snapws.v1.MembershipProgressB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -1555,7 +1708,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_storage_proto_goTypes = []any{
 	(*ProposeRequest)(nil),             // 0: snapws.v1.ProposeRequest
 	(*ProposeResponse)(nil),            // 1: snapws.v1.ProposeResponse
@@ -1583,65 +1736,75 @@ var file_storage_proto_goTypes = []any{
 	(*CollectResponse)(nil),            // 23: snapws.v1.CollectResponse
 	(*VerifyRequest)(nil),              // 24: snapws.v1.VerifyRequest
 	(*VerifyResponse)(nil),             // 25: snapws.v1.VerifyResponse
-	nil,                                // 26: snapws.v1.OpenMountInfo.LabelsEntry
-	(*Command)(nil),                    // 27: snapws.v1.Command
-	(*Result)(nil),                     // 28: snapws.v1.Result
-	(*WorkspaceInfo)(nil),              // 29: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),             // 30: snapws.v1.GenerationInfo
-	(*Entry)(nil),                      // 31: snapws.v1.Entry
-	(*InlineChunk)(nil),                // 32: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                 // 33: snapws.v1.NodeStatus
-	(*Membership)(nil),                 // 34: snapws.v1.Membership
+	(*AddMemberRequest)(nil),           // 26: snapws.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),        // 27: snapws.v1.RemoveMemberRequest
+	(*MembershipProgress)(nil),         // 28: snapws.v1.MembershipProgress
+	nil,                                // 29: snapws.v1.OpenMountInfo.LabelsEntry
+	(*Command)(nil),                    // 30: snapws.v1.Command
+	(*Result)(nil),                     // 31: snapws.v1.Result
+	(*WorkspaceInfo)(nil),              // 32: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),             // 33: snapws.v1.GenerationInfo
+	(*Entry)(nil),                      // 34: snapws.v1.Entry
+	(*InlineChunk)(nil),                // 35: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                 // 36: snapws.v1.NodeStatus
+	(*Membership)(nil),                 // 37: snapws.v1.Membership
+	(*Member)(nil),                     // 38: snapws.v1.Member
 }
 var file_storage_proto_depIdxs = []int32{
-	27, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
-	28, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
+	30, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
+	31, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
 	11, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
 	12, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
-	29, // 4: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	30, // 5: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	31, // 6: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	32, // 7: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	31, // 8: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	32, // 4: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	33, // 5: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	34, // 6: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	35, // 7: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	34, // 8: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
 	13, // 9: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	32, // 10: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	27, // 11: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	28, // 12: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	26, // 13: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	35, // 10: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	30, // 11: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	31, // 12: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	29, // 13: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
 	18, // 14: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	33, // 15: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	34, // 16: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	0,  // 17: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	2,  // 18: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	3,  // 19: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	5,  // 20: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	6,  // 21: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	8,  // 22: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	10, // 23: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	12, // 24: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	15, // 25: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	17, // 26: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	20, // 27: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	22, // 28: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	24, // 29: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	1,  // 30: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	14, // 31: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	4,  // 32: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	29, // 33: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	7,  // 34: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	9,  // 35: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	11, // 36: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	14, // 37: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	16, // 38: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	19, // 39: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	21, // 40: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	23, // 41: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	25, // 42: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	30, // [30:43] is the sub-list for method output_type
-	17, // [17:30] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	36, // 15: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	37, // 16: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	38, // 17: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	37, // 18: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	0,  // 19: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
+	2,  // 20: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	3,  // 21: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	5,  // 22: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	6,  // 23: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	8,  // 24: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	10, // 25: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	12, // 26: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	15, // 27: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	17, // 28: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	20, // 29: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	22, // 30: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	24, // 31: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	26, // 32: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	27, // 33: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	1,  // 34: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	14, // 35: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	4,  // 36: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	32, // 37: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	7,  // 38: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	9,  // 39: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	11, // 40: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	14, // 41: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	16, // 42: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	19, // 43: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	21, // 44: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	23, // 45: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	25, // 46: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	28, // 47: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	28, // 48: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	34, // [34:49] is the sub-list for method output_type
+	19, // [19:34] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1658,7 +1821,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,7 +53,7 @@ type Packs interface {
 	ListWritableMembers(context.Context) []*pb.Member
 }
 
-// Controller implements MembershipService, and completes changes while this node leads.
+// Controller starts changes, and completes them while this node leads.
 type Controller struct {
 	group Group
 	packs Packs

@@ -67,6 +67,12 @@ const (
 	StorageServiceCollectProcedure = "/snapws.v1.StorageService/Collect"
 	// StorageServiceVerifyProcedure is the fully-qualified name of the StorageService's Verify RPC.
 	StorageServiceVerifyProcedure = "/snapws.v1.StorageService/Verify"
+	// StorageServiceAddMemberProcedure is the fully-qualified name of the StorageService's AddMember
+	// RPC.
+	StorageServiceAddMemberProcedure = "/snapws.v1.StorageService/AddMember"
+	// StorageServiceRemoveMemberProcedure is the fully-qualified name of the StorageService's
+	// RemoveMember RPC.
+	StorageServiceRemoveMemberProcedure = "/snapws.v1.StorageService/RemoveMember"
 )
 
 // StorageServiceClient is a client for the snapws.v1.StorageService service.
@@ -88,6 +94,10 @@ type StorageServiceClient interface {
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
+	// Leader only, and only with a storage node's certificate. A call starts a change, which
+	// continues without the caller. Repeating the call reports its progress.
+	AddMember(context.Context, *pb.AddMemberRequest) (*pb.MembershipProgress, error)
+	RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.MembershipProgress, error)
 }
 
 // NewStorageServiceClient constructs a client for the snapws.v1.StorageService service. By default,
@@ -179,6 +189,18 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("Verify")),
 			connect.WithClientOptions(opts...),
 		),
+		addMember: connect.NewClient[pb.AddMemberRequest, pb.MembershipProgress](
+			httpClient,
+			baseURL+StorageServiceAddMemberProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("AddMember")),
+			connect.WithClientOptions(opts...),
+		),
+		removeMember: connect.NewClient[pb.RemoveMemberRequest, pb.MembershipProgress](
+			httpClient,
+			baseURL+StorageServiceRemoveMemberProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("RemoveMember")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -197,6 +219,8 @@ type storageServiceClient struct {
 	getNodeStatus      *connect.Client[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse]
 	collect            *connect.Client[pb.CollectRequest, pb.CollectResponse]
 	verify             *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
+	addMember          *connect.Client[pb.AddMemberRequest, pb.MembershipProgress]
+	removeMember       *connect.Client[pb.RemoveMemberRequest, pb.MembershipProgress]
 }
 
 // Propose calls snapws.v1.StorageService.Propose.
@@ -312,6 +336,24 @@ func (c *storageServiceClient) Verify(ctx context.Context, req *pb.VerifyRequest
 	return nil, err
 }
 
+// AddMember calls snapws.v1.StorageService.AddMember.
+func (c *storageServiceClient) AddMember(ctx context.Context, req *pb.AddMemberRequest) (*pb.MembershipProgress, error) {
+	response, err := c.addMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveMember calls snapws.v1.StorageService.RemoveMember.
+func (c *storageServiceClient) RemoveMember(ctx context.Context, req *pb.RemoveMemberRequest) (*pb.MembershipProgress, error) {
+	response, err := c.removeMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StorageServiceHandler is an implementation of the snapws.v1.StorageService service.
 type StorageServiceHandler interface {
 	// Leader only. A refusal by apply is a Result with an error, not an RPC error.
@@ -331,6 +373,10 @@ type StorageServiceHandler interface {
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
+	// Leader only, and only with a storage node's certificate. A call starts a change, which
+	// continues without the caller. Repeating the call reports its progress.
+	AddMember(context.Context, *pb.AddMemberRequest) (*pb.MembershipProgress, error)
+	RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.MembershipProgress, error)
 }
 
 // NewStorageServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -418,6 +464,18 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("Verify")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceAddMemberHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceAddMemberProcedure,
+		svc.AddMember,
+		connect.WithSchema(storageServiceMethods.ByName("AddMember")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceRemoveMemberHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceRemoveMemberProcedure,
+		svc.RemoveMember,
+		connect.WithSchema(storageServiceMethods.ByName("RemoveMember")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/snapws.v1.StorageService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StorageServiceProposeProcedure:
@@ -446,6 +504,10 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceCollectHandler.ServeHTTP(w, r)
 		case StorageServiceVerifyProcedure:
 			storageServiceVerifyHandler.ServeHTTP(w, r)
+		case StorageServiceAddMemberProcedure:
+			storageServiceAddMemberHandler.ServeHTTP(w, r)
+		case StorageServiceRemoveMemberProcedure:
+			storageServiceRemoveMemberHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -505,4 +567,12 @@ func (UnimplementedStorageServiceHandler) Collect(context.Context, *pb.CollectRe
 
 func (UnimplementedStorageServiceHandler) Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.Verify is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) AddMember(context.Context, *pb.AddMemberRequest) (*pb.MembershipProgress, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.AddMember is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.MembershipProgress, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.RemoveMember is not implemented"))
 }
