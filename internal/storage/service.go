@@ -10,9 +10,11 @@ import (
 
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/reservation"
 	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storage/verify"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -24,6 +26,8 @@ type service struct {
 	self         *identity.Identity
 	replica      *replica
 	packs        *packstore.Store
+	verifier     *verify.Verifier
+	members      *membership.Controller
 	reservations *reservation.Queue
 	clock        clockSource
 	// manifestSlots bounds the whole manifests being sent.
@@ -80,6 +84,10 @@ func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequ
 		defer s.manifestSlots.Release(1)
 	}
 	return s.replica.ReadState(func(view *state.View) error { return view.ReadManifest(request, stream.Send) })
+}
+
+func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
+	return s.verifier.Verify(ctx, request)
 }
 
 func (s *service) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {

@@ -20,8 +20,10 @@ import (
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/internal/storage/consensus"
+	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storage/verify"
 	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
@@ -95,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 		return errors.Join(err, group.Wait())
 	}
 	api := newService(config, self, local, packs)
+	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api, httpClient}, packs)
 
 	mux := http.NewServeMux()
 	path, handler := pbconnect.NewStorageServiceHandler(api, connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), apierror.WithInterceptor(), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
@@ -103,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	mux.Handle("/", packs.Handler())
 
 	group.Go(func() error { return packs.Run(ctx) })
+	group.Go(func() error { return api.members.Run(ctx) })
 	group.Go(func() error { return client.Run(ctx) })
 	group.Go(func() error { return api.runLeaderDuties(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, listener, self, mux) })
