@@ -11,7 +11,7 @@ import (
 )
 
 func (a *app) newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand())
+	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterMountsCommand())
 }
 
 func (a *app) newClusterStatusCommand() *cobra.Command {

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/internal/storage"
+	"github.com/quillfern/snapws/internal/storage/packstore"
 )
 
 const defaultStoragePort = "7400"
@@ -21,5 +22,9 @@ The node catches up by itself when its data directory is empty or an older copy.
 	flags := command.Flags()
 	flags.DurationVar(&config.Retention, "retention", storage.DefaultRetention, "how long a superseded generation stays mountable")
 	flags.DurationVar(&config.LeaseTTL, "lease-ttl", storage.DefaultLeaseTTL, "how long a silent executor keeps its mounts' generations")
+	flags.BoolVar(&config.Packs.KeepReplicas, "keep-replicas", false, "never erasure code packs: more disk, less cross-zone traffic; set it alike on all nodes")
+	flags.DurationVar(&config.Packs.SealAge, "seal-age", packstore.DefaultSealAge, "how long a new pack stays replicated before it is erasure coded")
+	flags.DurationVar(&config.Packs.DownTimeout, "down-timeout", packstore.DefaultDownTimeout, "how long a node is unreachable before its shards are rebuilt on others")
+	addSizeFlag(flags, &config.Packs.ScrubRate, "scrub-rate", "`bytes` a second that the scrubber rereads (default 16MiB)")
 	return command
 }

@@ -118,7 +118,7 @@ func (c *Controller) completeChanges(ctx context.Context) error {
 			slog.Info("a membership change is complete", "member", member.GetName(), "was", member.GetStatus().String())
 			return nil
 		}
-		errs = append(errs, fmt.Errorf("member %q: %w", member.GetName(), err))
+		errs = append(errs, fmt.Errorf("the change of member %q: %w", member.GetName(), err))
 	}
 	return errors.Join(errs...)
 }

@@ -88,7 +88,7 @@ type Config struct {
 	// DownTimeout is how long a member is unreachable before its shards are rebuilt elsewhere.
 	DownTimeout time.Duration
 	// ScrubRate is the bytes a second that the scrubber reads.
-	ScrubRate int
+	ScrubRate int64
 	FS        vfs.FS
 }
 
