@@ -26,7 +26,9 @@ and a killed storage node, checks the result, and cleans up. The directory is on
 			if err != nil {
 				return err
 			}
-			return a.printResult(result, func(out *textWriter) { out.printLine("\nAll checks passed. For a cluster of your own: snapws dev up --detach") })
+			return a.printResult(result, func(out *textWriter) {
+				out.printLine("\nAll checks passed. For a cluster of your own: snapws dev up --detach")
+			})
 		})
 	addNameFlag(command.Flags(), &source, "from", "import `DIR` (default a generated tree of 500 files)")
 	return command

@@ -87,6 +87,8 @@ snapws dev up --dir /tmp/cluster --storage 3 --executors 2 --storage-flag=--rete
 	flags := command.Flags()
 	flags.IntVar(&config.StorageCount, "storage", 0, fmt.Sprintf("number of storage nodes (default %d)", devcluster.DefaultNodeCount))
 	flags.IntVar(&config.ExecutorCount, "executors", 0, fmt.Sprintf("number of executors (default %d)", devcluster.DefaultNodeCount))
+	flags.StringVar(&config.BackupName, "backup", "", "`name` of the backup that a new cluster starts from")
+	flags.StringVar(&config.BackupLocation, "backup-location", "", "the `location` of that backup")
 	flags.BoolVar(&detach, "detach", false, "return once the cluster is ready, and leave it running")
 	flags.StringArrayVar(&config.StorageFlags, "storage-flag", nil, "pass `FLAG` to every storage node (repeatable; kept for restarts)")
 	flags.StringArrayVar(&config.ExecutorFlags, "executor-flag", nil, "pass `FLAG` to every executor (repeatable; kept for restarts)")

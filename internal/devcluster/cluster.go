@@ -40,7 +40,9 @@ var zones = []string{"a", "b", "c"}
 
 // Config describes a cluster to create or restart.
 type Config struct {
-	Directory string
+	// BackupLocation and BackupName select the backup that a new cluster starts from.
+	BackupLocation, BackupName string
+	Directory                  string
 	// Binary is the snapws executable. It defaults to this process's.
 	Binary string
 	// A count of 0 means DefaultNodeCount in a new cluster, and the existing count otherwise.
@@ -139,7 +141,9 @@ func Init(ctx context.Context, config Config) (*Cluster, error) {
 
 	cluster, err := Load(directory)
 	if apierror.HasCode(err, apierror.NotFound) {
-		cluster, err = create(directory, cmp.Or(config.StorageCount, DefaultNodeCount), cmp.Or(config.ExecutorCount, DefaultNodeCount))
+		cluster, err = create(ctx, directory, config)
+	} else if err == nil && config.BackupName != "" {
+		err = apierror.New(apierror.AlreadyExists, "%q already holds a cluster, and a backup restores only into a new one", directory)
 	}
 	if err != nil {
 		return nil, err
@@ -178,7 +182,8 @@ func (c *Cluster) replaceFlags(role identity.Role, current *[]string, flags []st
 	*current = flags
 }
 
-func create(directory string, storageCount, executorCount int) (_ *Cluster, err error) {
+func create(ctx context.Context, directory string, config Config) (_ *Cluster, err error) {
+	storageCount, executorCount := cmp.Or(config.StorageCount, DefaultNodeCount), cmp.Or(config.ExecutorCount, DefaultNodeCount)
 	ports, err := allocatePorts(directory, 2*(storageCount+executorCount))
 	if err != nil {
 		return nil, err
@@ -216,7 +221,7 @@ func create(directory string, storageCount, executorCount int) (_ *Cluster, err 
 		}
 		createdDirectories = append(createdDirectories, path)
 	}
-	authority, err := provision.CreateAuthority(cluster.GetAuthorityDirectory(), members)
+	authority, err := provision.CreateAuthority(cluster.GetAuthorityDirectory(), members, config.BackupName)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +230,7 @@ func create(directory string, storageCount, executorCount int) (_ *Cluster, err 
 		if err := authority.IssueIdentity(node.IdentityDirectory, subject, certificateValidity); err != nil || node.Role != identity.Storage {
 			return err
 		}
-		return provision.Bootstrap(node.IdentityDirectory, node.DataDirectory)
+		return provision.Bootstrap(ctx, node.IdentityDirectory, node.DataDirectory, config.BackupLocation)
 	})
 }
 

@@ -26,3 +26,18 @@ func SyncDirectory(directory string) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
+
+// MakeDirectories is os.MkdirAll, and syncs the entry of each directory that it creates.
+func MakeDirectories(path string, mode os.FileMode) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := MakeDirectories(parent, mode); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return SyncDirectory(parent)
+}

@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return local.Run(ctx) })
 
 	packClient := packclient.New(httpClient, local, self.Zone)
-	config.Packs.Directory, config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = filepath.Join(config.DataDirectory, "packs"), local.nodeID, local, packClient
+	config.Packs.Directory, config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = filepath.Join(config.DataDirectory, packstore.DirectoryName), local.nodeID, local, packClient
 	packs, err := packstore.Open(config.Packs)
 	if err != nil {
 		cancel()
@@ -103,6 +103,8 @@ func Run(ctx context.Context, config Config) error {
 	path, handler := pbconnect.NewStorageServiceHandler(api, connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), apierror.WithInterceptor(), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
 	mux.Handle(path, limitRequestBytes(handler))
 	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, local.Handler()))
+	path, handler = pbconnect.NewBackupServiceHandler(backupService{local, packs}, apierror.WithInterceptor())
+	mux.Handle(path, transport.RequireRole(identity.Storage, handler))
 	mux.Handle("/", packs.Handler())
 
 	group.Go(func() error { return packs.Run(ctx) })

@@ -157,9 +157,11 @@ func (x *Member) GetStatus() MemberStatus {
 }
 
 type Membership struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Members   []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// In the founding members' list only: the backup that they all start from.
+	BackupName    string `protobuf:"bytes,3,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Membership) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Membership) GetBackupName() string {
+	if x != nil {
+		return x.BackupName
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -551,12 +560,14 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x05 \x01(\x04R\x06bootId\x12/\n" +
-	"\x06status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\x06status\"X\n" +
+	"\x06status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\x06status\"y\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
-	"\amembers\x18\x02 \x03(\v2\x11.snapws.v1.MemberR\amembers\"\xc7\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x11.snapws.v1.MemberR\amembers\x12\x1f\n" +
+	"\vbackup_name\x18\x03 \x01(\tR\n" +
+	"backupName\"\xc7\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

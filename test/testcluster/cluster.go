@@ -42,6 +42,8 @@ const (
 
 // Config describes a cluster.
 type Config struct {
+	// BackupLocation and BackupName select a backup to start from.
+	BackupLocation, BackupName string
 	// The defaults are 3 storage nodes and 2 executors.
 	StorageCount, ExecutorCount int
 	// Backend is Overlay, Copy, or "" for the executor's choice. Without privilege, Overlay skips the test.
@@ -120,6 +122,7 @@ func Init(t testing.TB, config Config) *Cluster {
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "work"), 0o755))
 	installBinary(t, config.Binary, c.Binary)
 	c.Dev, err = devcluster.Init(t.Context(), devcluster.Config{
+		BackupLocation: config.BackupLocation, BackupName: config.BackupName,
 		Directory: directory, Binary: c.Binary, KillOnExit: true,
 		StorageCount: cmp.Or(config.StorageCount, 3), ExecutorCount: cmp.Or(config.ExecutorCount, 2), StorageFlags: config.StorageFlags,
 		ExecutorFlags: append([]string{"--backend", cmp.Or(config.Backend, "auto")}, config.ExecutorFlags...),

@@ -30,10 +30,20 @@ var ErrInitialized = errors.New("this storage node is already initialized")
 // them, with the same membership, before its first start. The cluster starts once all are running.
 // A node that joins later, or that lost its data directory, is never bootstrapped.
 func Bootstrap(dataDirectory, identityDirectory string, nodeID uint64, membership *pb.Membership) error {
+	return BootstrapFromState(dataDirectory, identityDirectory, nodeID, membership, 1, func(func(key, value []byte) error) error { return nil })
+}
+
+// StateLoader writes every key of a state.
+type StateLoader = func(write func(key, value []byte) error) error
+
+// BootstrapFromState is Bootstrap for a cluster whose log continues after index, from the state
+// that load writes. All founding members must load the same state. A failed call can be repeated.
+func BootstrapFromState(dataDirectory, identityDirectory string, nodeID uint64, membership *pb.Membership, index uint64, load StateLoader) error {
 	genesis, err := replica.NewGenesis(membership)
 	if err != nil {
 		return err
 	}
+	genesis.Position.Index = index // The configuration shares this position.
 	if !slices.ContainsFunc(membership.GetMembers(), func(member *pb.Member) bool { return member.GetId() == nodeID }) {
 		return fmt.Errorf("%w: node ID %d is not among the members", ErrInvalidMembership, nodeID)
 	}
@@ -42,13 +52,13 @@ func Bootstrap(dataDirectory, identityDirectory string, nodeID uint64, membershi
 	} else if identity != nil {
 		return fmt.Errorf("%w: %q exists", ErrInitialized, filepath.Join(identityDirectory, identityFileName))
 	}
-	if err := writeGenesis(dataDirectory, genesis); err != nil {
+	if err := writeGenesis(dataDirectory, genesis, load); err != nil {
 		return err
 	}
 	return writeIdentity(identityDirectory, identityFileName, nodeID, &pb.KnownConfiguration{Configuration: genesis.GetConfiguration()})
 }
 
-func writeGenesis(dataDirectory string, genesis *pb.AppliedState) (err error) {
+func writeGenesis(dataDirectory string, genesis *pb.AppliedState, load StateLoader) (err error) {
 	failures := make(chan error, 1)
 	databases, err := store.Open(store.Options{FS: vfs.Default, Directory: dataDirectory, OnFailure: func(err error) {
 		select {
@@ -64,6 +74,9 @@ func writeGenesis(dataDirectory string, genesis *pb.AppliedState) (err error) {
 		return err
 	} else if state.GetTerm() != 0 {
 		return fmt.Errorf("%w: %q holds a Raft log", ErrInitialized, dataDirectory)
+	}
+	if err := databases.ReplaceState(load); err != nil {
+		return err
 	}
 	batch := databases.State().NewBatch()
 	defer batch.Close()

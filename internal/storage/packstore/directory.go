@@ -139,6 +139,20 @@ func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, g
 	return clock, nil
 }
 
+// writeShardOfPack stores the shard that header names, given the data of the whole pack.
+func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, header pack.ShardHeader, getClock func() int64) error {
+	shards, err := layout.EncodeShards(data)
+	if err != nil {
+		return err
+	}
+	source := header.NewFileReader(shards[header.ID.Index])
+	if _, err := pack.ReadShardHeader(source, header.ID); err != nil {
+		return err
+	}
+	_, err = d.writeShard(header, source, getClock)
+	return err
+}
+
 func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source io.Reader) error {
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

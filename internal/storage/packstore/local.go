@@ -87,7 +87,9 @@ func (s *Store) sweepShards(isListed map[pack.ShardID]bool, horizon int64) error
 		}
 		isDropped, err := readCatalog(s, func(catalog Catalog) (bool, error) { return catalog.IsLayoutDropped(shardID.Layout) })
 		if err == nil {
-			err = s.shards.removeShardIf(shardID, func(storedClock int64) bool { return isDropped || max(storedClock, *s.bootClock) < horizon })
+			err = s.shards.removeShardIf(shardID, func(storedClock int64) bool {
+				return !s.hold.isActive() && (isDropped || max(storedClock, *s.bootClock) < horizon)
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("sweep shard %s: %w", shardID, err)
@@ -114,15 +116,7 @@ func (s *Store) rebuildShard(ctx context.Context, record *pb.Pack, header pack.S
 	if err != nil {
 		return fmt.Errorf("rebuild shard %s: %w", header.ID, err)
 	}
-	shards, err := layout.EncodeShards(data)
-	if err != nil {
-		return err
-	}
-	source := header.NewFileReader(shards[header.ID.Index])
-	if _, err := pack.ReadShardHeader(source, header.ID); err != nil {
-		return err
-	}
-	if _, err := s.shards.writeShard(header, source, s.config.Replica.GetClock); err != nil {
+	if err := s.shards.writeShardOfPack(layout, data, header, s.config.Replica.GetClock); err != nil {
 		return err
 	}
 	repairedShardCount.Inc()

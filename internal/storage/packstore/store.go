@@ -100,6 +100,7 @@ type Store struct {
 	admission admission
 	peers     peerMonitor
 
+	hold       sweepHold
 	isRepaired atomic.Bool
 	// bootClock is the log clock at the first pass after recovery. localLock guards it.
 	bootClock *int64

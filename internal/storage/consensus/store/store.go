@@ -134,6 +134,15 @@ func (s *Store) CommitState(batch *pebble.Batch, applied *pb.AppliedState) error
 	return batch.Commit(pebble.NoSync)
 }
 
+// ReplaceState replaces the state and its position with the keys that load writes. It is not
+// atomic: the state has no position, and so counts as empty, until CommitState.
+func (s *Store) ReplaceState(load func(write func(key, value []byte) error) error) error {
+	if err := s.state.DeleteRange(appliedKey, stateEndKey, pebble.NoSync); err != nil {
+		return err
+	}
+	return load(func(key, value []byte) error { return s.state.Set(key, value, pebble.NoSync) })
+}
+
 // ReadApplied returns the position and configuration of a view of the state database.
 func ReadApplied(reader pebble.Reader) (*pb.AppliedState, error) {
 	applied := &pb.AppliedState{}

@@ -1,0 +1,82 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// openBucket takes the endpoint, the region and the keys from the usual AWS environment variables only.
+func openBucket(location string) (Store, error) {
+	endpoint, err := url.Parse(os.Getenv("AWS_ENDPOINT_URL"))
+	if err != nil || endpoint.Host == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
+		return nil, apierror.New(apierror.InvalidArgument, "set AWS_ENDPOINT_URL to the http or https URL of the S3 service")
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION")})
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
+	}
+	name, prefix, _ := strings.Cut(location, "/")
+	return bucket{client, name, strings.Trim(prefix, "/")}, nil
+}
+
+func (b bucket) convertError(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	described := fmt.Errorf("s3://%s: %w", path.Join(b.name, b.prefix, name), err)
+	switch minio.ToErrorResponse(err).Code {
+	case minio.NoSuchKey, minio.NoSuchBucket:
+		return apierror.New(apierror.NotFound, "%w", described)
+	case minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch:
+		return apierror.New(apierror.PermissionDenied, "%w", described)
+	}
+	return apierror.New(apierror.Unavailable, "%w", described)
+}
+
+func (b bucket) Put(ctx context.Context, name string, data []byte) error {
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	return b.convertError(name, err)
+}
+
+func (b bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	object, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if err != nil {
+		return nil, b.convertError(name, err)
+	}
+	defer object.Close()
+	data, err := io.ReadAll(object)
+	return data, b.convertError(name, err)
+}
+
+func (b bucket) List(ctx context.Context, kind string) ([]string, error) {
+	var names []string
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, kind) + "/"}) {
+		if object.Err != nil {
+			return nil, b.convertError(kind, object.Err)
+		}
+		names = append(names, kind+"/"+path.Base(object.Key))
+	}
+	slices.Sort(names)
+	return names, ctx.Err() // The iterator ends silently when ctx does.
+}
+
+func (b bucket) Delete(ctx context.Context, name string) error {
+	return b.convertError(name, b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+}
