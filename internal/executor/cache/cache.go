@@ -45,8 +45,7 @@ type Cache struct {
 	// spaceMutex serializes reservations.
 	spaceMutex sync.Mutex
 	onRetired  atomic.Pointer[func(SegmentID)]
-	// changed is signalled when a workspace becomes complete or is evicted.
-	changed chan struct{}
+	changed    chan struct{}
 
 	// mutex may be taken with a workspace's locks held, never the other way around.
 	mutex              sync.Mutex
@@ -207,17 +206,18 @@ func (c *Cache) ListWorkspaces() []Summary {
 	return summaries
 }
 
-// Changed receives after a workspace enters or leaves ListWorkspaces, or gains or loses completeness.
+// Changed receives after the result of ListWorkspaces changes.
 func (c *Cache) Changed() <-chan struct{} { return c.changed }
 
 func (c *Cache) setSummary(s *slot, generation manifest.Generation, complete bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if s.complete != complete {
-		select {
-		case c.changed <- struct{}{}:
-		default:
-		}
+	if s.generation == generation && s.complete == complete {
+		return
+	}
+	select {
+	case c.changed <- struct{}{}:
+	default:
 	}
 	s.generation, s.complete, s.dirty = generation, complete, true
 }

@@ -173,13 +173,16 @@ func (c *Cache) takeInherited(holderID id.Mount, workspaceID id.Workspace) *Pin 
 func (c *Cache) ReleaseInherited(keep func(id.Mount) bool) error {
 	var pins []*Pin
 	c.mutex.Lock()
-	for holderID, h := range c.holders {
-		if h.inherited && !keep(holderID) {
+	for _, h := range c.holders {
+		if h.inherited {
 			pins = append(pins, h.pin)
 		}
 	}
 	c.mutex.Unlock()
 	for _, pin := range pins {
+		if keep(pin.holder) {
+			continue
+		}
 		w, err := c.Acquire(pin.workspaceID)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -68,6 +69,9 @@ func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {
 		holder.adopt(w)
 	}
 	w.removeUnpinned()
+	if w.latest != 0 {
+		w.MarkComplete(w.latest)
+	}
 	return w, nil
 }
 
@@ -127,23 +131,34 @@ func (w *Workspace) HasChunk(hash chunk.Hash) bool {
 func (w *Workspace) ListMissing(tree manifest.Tree) []chunk.Ref {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	return w.listMissing(tree)
-}
-
-func (w *Workspace) listMissing(tree manifest.Tree) []chunk.Ref {
 	var missing []chunk.Ref
 	listed := make(map[chunk.Hash]struct{})
-	for _, entry := range manifest.Diff(w.complete, tree) {
-		for _, ref := range entry.AllChunks() {
-			if _, cached := w.index[ref.Hash]; cached {
-				continue
-			}
-			if _, repeated := listed[ref.Hash]; !repeated {
-				listed[ref.Hash], missing = struct{}{}, append(missing, ref)
-			}
+	for ref := range w.findMissing(tree) {
+		if _, repeated := listed[ref.Hash]; !repeated {
+			listed[ref.Hash], missing = struct{}{}, append(missing, ref)
 		}
 	}
 	return missing
+}
+
+// findMissing iterates over the chunks of tree that are not cached. The caller holds the mutex.
+func (w *Workspace) findMissing(tree manifest.Tree) iter.Seq[chunk.Ref] {
+	return func(yield func(chunk.Ref) bool) {
+		for _, entry := range manifest.Diff(w.complete, tree) {
+			for _, ref := range entry.AllChunks() {
+				if _, cached := w.index[ref.Hash]; !cached && !yield(ref) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// GetCompleteGeneration returns the newest generation that was found complete, or 0.
+func (w *Workspace) GetCompleteGeneration() manifest.Generation {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return w.completeGeneration
 }
 
 // MarkComplete reports whether all chunks of a cached generation are present, and records it.
@@ -155,7 +170,7 @@ func (w *Workspace) MarkComplete(generation manifest.Generation) bool {
 }
 
 func (w *Workspace) markComplete(generation manifest.Generation, tree manifest.Tree) bool {
-	if len(w.listMissing(tree)) > 0 {
+	for range w.findMissing(tree) {
 		return false
 	}
 	if generation >= w.completeGeneration {

@@ -1,0 +1,256 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/peer"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/progress"
+)
+
+const (
+	// Storage is read in batchCount concurrent batches, sized to take about batchDuration each.
+	// More bytes in flight would only delay the first ones, which peers and lazy reads wait for.
+	batchCount    = 4
+	batchDuration = 200 * time.Millisecond
+	minBatchBytes = 512 << 10
+	maxBatchBytes = 32 << 20
+
+	progressInterval = 100 * time.Millisecond
+)
+
+// errRepeat ends a download whose waiters should start another.
+var errRepeat = errors.New("the download must be repeated")
+
+// download fetches a set of chunks once, for any number of waiters. It ends when it has no waiter left.
+type download struct {
+	workspace  *workspace
+	generation manifest.Generation
+	minIndex   uint64
+	refs       []chunk.Ref // In path order.
+	// getPositions maps the hashes to their indexes in refs.
+	getPositions func() map[chunk.Hash]int
+	// cold is set if the workspace had no complete generation.
+	cold bool
+	// isShared is set if the download is worth a tracker request.
+	isShared   bool
+	totalBytes int64
+	doneBytes  atomic.Int64
+	writer     *cache.Writer
+	shared     atomic.Pointer[peer.Download]
+
+	ctx         context.Context
+	cancel      context.CancelFunc
+	waiterCount int // Guarded by the workspace's mutex.
+	done        chan struct{}
+	err         error
+
+	mutex sync.Mutex
+	// requested marks the refs that were requested from storage.
+	requested []bool
+	readAhead readAhead
+}
+
+func (w *workspace) listDownloads() []*download {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return slices.Clone(w.downloads)
+}
+
+// joinDownloads returns the downloads that the view waits for, and starts one for the chunks that none has.
+func (o *operation) joinDownloads(view *View) ([]*download, error) {
+	o.startMutex.Lock()
+	defer o.startMutex.Unlock()
+	var joined []*download
+	var started *download
+	// Listing what is missing from a cold cache costs O(workspace), and O(difference) once that download ends.
+	running := o.listDownloads()
+	if index := slices.IndexFunc(running, func(d *download) bool { return d.cold }); index >= 0 {
+		joined = running[index : index+1]
+	} else {
+		var err error
+		if joined, started, err = o.planDownloads(view, running); apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
+			joined, started, err = o.planDownloads(view, running)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	o.mutex.Lock()
+	if started != nil {
+		joined, o.downloads = append(joined, started), append(o.downloads, started)
+	}
+	for _, d := range joined {
+		d.waiterCount++
+	}
+	o.mutex.Unlock()
+	if started != nil {
+		o.retain()
+		o.fetcher.startTask(started.run)
+	}
+	return joined, nil
+}
+
+// planDownloads returns the running downloads that have chunks of the view, and a new one for the rest, or nil.
+func (o *operation) planDownloads(view *View, running []*download) (joined []*download, started *download, err error) {
+	refs := o.ListMissing(view.Tree())
+	for _, d := range running {
+		count := len(refs)
+		if refs = slices.DeleteFunc(refs, func(ref chunk.Ref) bool { _, found := d.getPositions()[ref.Hash]; return found }); len(refs) < count {
+			joined = append(joined, d)
+		}
+	}
+	if len(refs) == 0 {
+		return joined, nil, nil
+	}
+	d := &download{
+		workspace: o.workspace, generation: view.Generation(), minIndex: view.minIndex, refs: refs, totalBytes: peer.SumSizes(refs),
+		cold: o.GetCompleteGeneration() == 0, done: make(chan struct{}), requested: make([]bool, len(refs)),
+	}
+	if d.writer, err = o.NewWriter(refs); err != nil {
+		return nil, nil, err
+	}
+	d.ctx, d.cancel = context.WithCancel(o.fetcher.ctx)
+	d.getPositions = sync.OnceValue(func() map[chunk.Hash]int {
+		positions := make(map[chunk.Hash]int, len(refs))
+		for position, ref := range refs {
+			positions[ref.Hash] = position
+		}
+		return positions
+	})
+	// After a shared manifest the tracker request has been made already.
+	d.isShared = o.shared != nil || d.totalBytes >= peer.MinSharedBytes
+	return joined, d, nil
+}
+
+// waitForDownloads waits for downloads that the caller has joined, and leaves them.
+func waitForDownloads(ctx context.Context, generation manifest.Generation, downloads []*download) error {
+	defer func() {
+		for _, d := range downloads {
+			d.workspace.mutex.Lock()
+			if d.waiterCount--; d.waiterCount == 0 {
+				d.cancel()
+			}
+			d.workspace.mutex.Unlock()
+		}
+	}()
+	tracker := progress.From(ctx)
+	ticker := time.NewTicker(progressInterval)
+	defer ticker.Stop()
+	for _, d := range downloads {
+		tracker.Begin("fetch", d.totalBytes)
+		for reported, running := int64(0), true; running; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-d.done:
+				running = false
+			case <-ticker.C:
+			}
+			doneBytes := d.doneBytes.Load()
+			tracker.Add(doneBytes - reported)
+			reported = doneBytes
+		}
+		// Storage may have collected another waiter's generation and still have this one.
+		if d.err != nil && !errors.Is(d.err, errRepeat) && (d.generation == generation || !apierror.HasCode(d.err, apierror.NotFound)) {
+			return fmt.Errorf("fetch the chunks of generation %d: %w", d.generation, d.err)
+		}
+	}
+	return nil
+}
+
+func (d *download) run() {
+	w, f := d.workspace, d.workspace.fetcher
+	defer w.release()
+	if d.isShared {
+		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.generation))
+	}
+	shared := d.shared.Load()
+	shared.MarkManifestResolved()
+	err := shared.ReadChunks(d.ctx, d.refs, d.deliver)
+	if err == nil {
+		err = d.readFromStorage()
+	}
+	abandoned := d.ctx.Err() != nil && f.ctx.Err() == nil
+	if err != nil {
+		d.cancel()
+	}
+	d.finishReadAhead()
+	d.cancel()
+	d.writer.Close()
+	switch {
+	case err == nil:
+		w.MarkComplete(d.generation)
+	case abandoned: // A waiter may have joined just after the last one left.
+		err = errRepeat
+	case errors.Is(err, syscall.ENOSPC) && f.cache.Evict(d.totalBytes-d.doneBytes.Load()):
+		err = errRepeat
+	}
+	shared.Close()
+	w.mutex.Lock()
+	w.downloads = slices.DeleteFunc(w.downloads, func(other *download) bool { return other == d })
+	w.mutex.Unlock()
+	d.err = err
+	close(d.done)
+}
+
+func (d *download) deliver(hash chunk.Hash, data []byte) error {
+	d.doneBytes.Add(int64(len(data)))
+	d.shared.Load().AddBytes(len(data))
+	return d.writer.Put(hash, data)
+}
+
+// takeBatch marks as requested about byteCount bytes of the missing refs from position
+// on, and returns them with the position after them. The caller holds the mutex.
+func (d *download) takeBatch(position int, byteCount int64) ([]chunk.Ref, int) {
+	var batch []chunk.Ref
+	for ; position < len(d.refs) && byteCount > 0; position++ {
+		if ref := d.refs[position]; !d.requested[position] && !d.workspace.HasChunk(ref.Hash) {
+			d.requested[position], batch, byteCount = true, append(batch, ref), byteCount-int64(ref.Size)
+		}
+	}
+	return batch, position
+}
+
+func (d *download) readBatch(ctx context.Context, batch []chunk.Ref) error {
+	return d.workspace.fetcher.config.Packs.ReadChunks(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
+}
+
+func (d *download) readFromStorage() error {
+	group, ctx := errgroup.WithContext(d.ctx)
+	group.SetLimit(batchCount)
+	var batchBytes atomic.Int64
+	batchBytes.Store(2 * minBatchBytes)
+	for position := 0; position < len(d.refs) && ctx.Err() == nil; {
+		var batch []chunk.Ref
+		d.mutex.Lock()
+		batch, position = d.takeBatch(position, batchBytes.Load())
+		d.mutex.Unlock()
+		if len(batch) == 0 {
+			break
+		}
+		group.Go(func() error {
+			start := time.Now()
+			err := d.readBatch(ctx, batch)
+			growth := min(batchDuration.Seconds()/time.Since(start).Seconds(), 4)
+			batchBytes.Store(min(max(int64(float64(peer.SumSizes(batch))*growth), minBatchBytes), maxBatchBytes))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return d.ctx.Err()
+}

@@ -1,0 +1,218 @@
+// Package fetch brings manifests and chunks into an executor's cache, from peers and
+// from storage, and gives mounts exact views of it.
+package fetch
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/peer"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Storage reads manifests. *storageclient.Client implements it.
+type Storage interface {
+	ReadManifest(ctx context.Context, request *pb.ReadManifestRequest) (*pb.ManifestPage, error)
+	GetMembership() *pb.Membership
+}
+
+// ChunkReader delivers verified chunks from storage. *packclient.Client implements it.
+type ChunkReader interface {
+	ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver packclient.DeliverFunc) error
+}
+
+// Config configures a Fetcher.
+type Config struct {
+	Directory string
+	// SizeLimit bounds the bytes in Directory. The default is half of its file system.
+	SizeLimit int64
+	// Identity is nil for a Fetcher that uses neither trackers nor peers.
+	Identity *identity.Identity
+	// AdvertiseAddress is where peers reach Handler. If it is empty, peer sharing is off.
+	AdvertiseAddress string
+	// UploadRateLimit caps the bytes per second sent to peers, which leaves the link to runs.
+	// It is off (0) because a capped relay slows every executor after it; set it where runs
+	// need guaranteed upload bandwidth. See journal/peer-sharing.md.
+	UploadRateLimit int64
+	Storage         Storage
+	Packs           ChunkReader
+}
+
+// Fetcher is safe for concurrent use.
+type Fetcher struct {
+	config  Config
+	cache   *cache.Cache
+	network *peer.Network
+	// ctx bounds the background tasks, which outlive the calls that start them.
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mutex      sync.Mutex
+	workspaces map[id.Workspace]*workspace
+	// recovering has the holders whose recovery was attempted and has not succeeded.
+	recovering map[id.Mount]bool
+}
+
+// workspace coordinates the calls that use one cached workspace.
+type workspace struct {
+	*cache.Workspace
+	fetcher        *Fetcher
+	referenceCount int // Guarded by the Fetcher's mutex.
+	// manifestSlot is a lock that a cancelled call can stop waiting for.
+	manifestSlot chan struct{}
+	// startMutex serializes the start of downloads, so that no two have the same chunk.
+	startMutex sync.Mutex
+
+	mutex     sync.Mutex
+	downloads []*download
+}
+
+// Open opens the cache. It does not use the network.
+func Open(config Config) (*Fetcher, error) {
+	opened, err := cache.Open(cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit})
+	if err != nil {
+		return nil, err
+	}
+	f := &Fetcher{config: config, cache: opened, workspaces: make(map[id.Workspace]*workspace), recovering: make(map[id.Mount]bool)}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	if config.Identity != nil {
+		f.network = peer.NewNetwork(peer.Config{
+			Identity: config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Cache: opened, Cluster: config.Storage,
+		})
+	}
+	return f, nil
+}
+
+// Run maintains the cache and informs the trackers until ctx ends.
+func (f *Fetcher) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { f.cache.Run(ctx) })
+	if f.network != nil {
+		group.Go(func() { f.network.Run(ctx) })
+	}
+	group.Wait()
+	return nil
+}
+
+// Close stops all downloads and records a clean shutdown, which spares the next process
+// from hashing the cache again. Views that were not released stay held.
+func (f *Fetcher) Close() error {
+	f.mutex.Lock()
+	f.cancel()
+	f.mutex.Unlock()
+	f.tasks.Wait()
+	return f.cache.Close()
+}
+
+// startTask runs task in the background. After Close it does so in the foreground, where it fails at once.
+func (f *Fetcher) startTask(task func()) {
+	f.mutex.Lock()
+	closed := f.ctx.Err() != nil
+	if !closed {
+		f.tasks.Go(task)
+	}
+	f.mutex.Unlock()
+	if closed {
+		task()
+	}
+}
+
+// Handler serves peers. It needs an Identity.
+func (f *Fetcher) Handler() http.Handler { return f.network.Handler() }
+
+// Locate lists the executors that hold a workspace, best first.
+func (f *Fetcher) Locate(ctx context.Context, workspaceID id.Workspace) ([]*pb.ExecutorLocation, error) {
+	if f.network == nil {
+		return nil, apierror.New(apierror.Unavailable, "this executor has no connection to the trackers")
+	}
+	return f.network.Locate(ctx, workspaceID)
+}
+
+// OnSegmentRetired sets the function that is told when no new view can have a segment. It
+// may be told more than once, and must not wait for a call into the Fetcher or a View.
+func (f *Fetcher) OnSegmentRetired(notify func(cache.SegmentID)) { f.cache.OnSegmentRetired(notify) }
+
+func (f *Fetcher) acquire(workspaceID id.Workspace) (*workspace, error) {
+	cached, err := f.cache.Acquire(workspaceID)
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	w := f.workspaces[workspaceID]
+	if w == nil {
+		w = &workspace{Workspace: cached, fetcher: f, manifestSlot: make(chan struct{}, 1)}
+		f.workspaces[workspaceID] = w
+	}
+	w.referenceCount++
+	return w, nil
+}
+
+func (w *workspace) retain() {
+	w.Retain()
+	w.fetcher.mutex.Lock()
+	defer w.fetcher.mutex.Unlock()
+	w.referenceCount++
+}
+
+func (w *workspace) release() {
+	w.fetcher.mutex.Lock()
+	if w.referenceCount--; w.referenceCount == 0 {
+		delete(w.fetcher.workspaces, w.ID())
+	}
+	w.fetcher.mutex.Unlock()
+	w.Release()
+}
+
+// GetCachedGeneration returns the newest generation whose manifest is cached, or 0.
+func (f *Fetcher) GetCachedGeneration(workspaceID id.Workspace) manifest.Generation {
+	if !f.cache.HasWorkspace(workspaceID) {
+		return 0
+	}
+	w, err := f.cache.Acquire(workspaceID)
+	if err != nil {
+		return 0 // OpenView reports the error.
+	}
+	defer w.Release()
+	generation, _ := w.GetNearestTree(^manifest.Generation(0))
+	return generation
+}
+
+// AddChunk caches a chunk that this executor commits, so that its next mount need not
+// fetch it. It verifies data. A failure only loses that gain.
+func (f *Fetcher) AddChunk(workspaceID id.Workspace, hash chunk.Hash, data []byte) error {
+	w, err := f.cache.Acquire(workspaceID)
+	if err != nil {
+		return err
+	}
+	defer w.Release()
+	if w.HasChunk(hash) {
+		return nil
+	}
+	if len(data) == 0 || len(data) > chunk.MaxSize {
+		return apierror.New(apierror.InvalidArgument, "chunk %s has %d bytes, expected 1 to %d", hash, len(data), chunk.MaxSize)
+	}
+	if err := chunk.Verify(hash, data); err != nil {
+		return err
+	}
+	return putChunk(w, hash, data)
+}
+
+// putChunk caches one verified chunk.
+func putChunk(w *cache.Workspace, hash chunk.Hash, data []byte) error {
+	writer, err := w.NewWriter([]chunk.Ref{{Hash: hash, Size: len(data)}})
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	return writer.Put(hash, data)
+}

@@ -1,0 +1,230 @@
+package peer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	// trackerTimeout is long because giving up early splits a zone over two trackers, which costs storage one more copy.
+	trackerTimeout = 2 * time.Second
+	// Trackers hear of changes after at least minAnnounceInterval, of transfers each
+	// announceInterval, and that the executor is alive each heartbeatInterval.
+	minAnnounceInterval = 20 * time.Millisecond
+	announceInterval    = time.Second
+	heartbeatInterval   = 5 * time.Second
+)
+
+// trackerState is guarded by the Network's mutex.
+type trackerState struct {
+	client pbconnect.TrackerServiceClient
+	// down is set by a failed request and cleared by a successful one.
+	down       bool
+	announcing bool
+	sentTime   time.Time
+	// accepted is what the tracker holds, or nil if that is unknown.
+	accepted map[id.Workspace]cache.Summary
+	// hasTransfers is set while the tracker may list a transfer.
+	hasTransfers bool
+}
+
+// getTracker creates the state if necessary. The caller holds the mutex.
+func (n *Network) getTracker(member *pb.Member) *trackerState {
+	address := member.GetAddress()
+	if n.trackers[address] == nil {
+		n.trackers[address] = &trackerState{client: pbconnect.NewTrackerServiceClient(n.trackerClient, "https://"+address)}
+	}
+	return n.trackers[address]
+}
+
+// rankTrackers returns the trackers for a workspace that are not down, in rendezvous order,
+// and then the others. The caller holds the mutex.
+func (n *Network) rankTrackers(workspaceID id.Workspace) (up, down []*trackerState) {
+	for _, member := range packclient.RankMembers(n.config.Cluster.GetMembership().GetMembers(), workspaceID.Bytes()) {
+		if tracker := n.getTracker(member); tracker.down {
+			down = append(down, tracker)
+		} else {
+			up = append(up, tracker)
+		}
+	}
+	return up, down
+}
+
+// newCaller numbers a request. The caller holds the mutex.
+func (n *Network) newCaller() *pb.TrackerCaller {
+	n.sequence++
+	return &pb.TrackerCaller{Session: n.session, Sequence: n.sequence, Address: n.config.Address}
+}
+
+// callTracker calls trackers in order until one answers.
+func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, call func(context.Context, *trackerState) error) error {
+	err := errors.New("none is known to be up")
+	for _, tracker := range trackers {
+		callCtx, cancel := context.WithTimeout(ctx, trackerTimeout)
+		err = call(callCtx, tracker)
+		cancel()
+		if err != nil && ctx.Err() != nil {
+			break
+		}
+		n.mutex.Lock()
+		changed := tracker.down != (err != nil)
+		tracker.down = err != nil
+		n.mutex.Unlock()
+		if changed {
+			n.requestAnnounce()
+		}
+		if err == nil {
+			return nil
+		}
+	}
+	return apierror.New(apierror.Unavailable, "no tracker answered: %w", err)
+}
+
+func (n *Network) requestAnnounce() {
+	select {
+	case n.announceNow <- struct{}{}:
+	default:
+	}
+}
+
+// Run announces this executor's holdings and transfers until ctx ends.
+func (n *Network) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer n.trackerClient.CloseIdleConnections()
+	defer n.peerClient.CloseIdleConnections()
+	defer group.Wait()
+	ticker := time.NewTicker(announceInterval)
+	defer ticker.Stop()
+	for idleTicks := 0; ; {
+		transferCount := n.announce(ctx, &group)
+		time.Sleep(minAnnounceInterval)
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.announceNow:
+		case <-n.config.Cache.Changed():
+		case <-ticker.C:
+			if idleTicks++; transferCount > 0 {
+				idleTicks = 0
+			} else if idleTicks%5 == 0 {
+				n.frames.Purge()
+			}
+		}
+	}
+}
+
+// announce starts a request to each tracker that has something to learn, and returns the number of transfers.
+func (n *Network) announce(ctx context.Context, group *sync.WaitGroup) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	holdings := make(map[*trackerState]map[id.Workspace]cache.Summary)
+	for _, member := range n.config.Cluster.GetMembership().GetMembers() {
+		holdings[n.getTracker(member)] = make(map[id.Workspace]cache.Summary)
+	}
+	for _, summary := range n.config.Cache.ListWorkspaces() {
+		if up, _ := n.rankTrackers(summary.WorkspaceID); len(up) > 0 && holdings[up[0]] != nil {
+			holdings[up[0]][summary.WorkspaceID] = summary
+		}
+	}
+	transfers := make(map[*trackerState][]*pb.PeerTransfer)
+	for workspaceID, t := range n.transfers {
+		if up, _ := n.rankTrackers(workspaceID); len(up) > 0 {
+			transfers[up[0]] = append(transfers[up[0]], t.toProto())
+		}
+		t.recordRate()
+	}
+	for tracker, held := range holdings {
+		request := &pb.AnnounceRequest{Full: tracker.accepted == nil, Holdings: listChanges(tracker.accepted, held), Transfers: transfers[tracker]}
+		age := time.Since(tracker.sentTime)
+		due := age >= announceInterval/2 && (tracker.down || len(request.Transfers) > 0) || age >= heartbeatInterval && len(held) > 0
+		changed := len(request.Holdings) > 0 || tracker.hasTransfers && len(request.Transfers) == 0
+		if tracker.announcing || !due && (!changed || tracker.down) {
+			continue
+		}
+		request.Caller = n.newCaller()
+		tracker.announcing, tracker.sentTime, tracker.hasTransfers = true, time.Now(), len(request.Transfers) > 0
+		group.Go(func() { n.sendAnnouncement(ctx, tracker, request, held) })
+	}
+	return len(n.transfers)
+}
+
+func listChanges(from, to map[id.Workspace]cache.Summary) []*pb.Holding {
+	var changes []*pb.Holding
+	for workspaceID, summary := range to {
+		if from[workspaceID] != summary {
+			changes = append(changes, &pb.Holding{WorkspaceId: workspaceID.Bytes(), Generation: uint64(summary.Generation), Complete: summary.Complete})
+		}
+	}
+	for workspaceID := range maps.Keys(from) {
+		if _, found := to[workspaceID]; !found {
+			changes = append(changes, &pb.Holding{WorkspaceId: workspaceID.Bytes()})
+		}
+	}
+	return changes
+}
+
+func (n *Network) sendAnnouncement(ctx context.Context, tracker *trackerState, request *pb.AnnounceRequest, held map[id.Workspace]cache.Summary) {
+	var response *pb.AnnounceResponse
+	err := n.callTracker(ctx, []*trackerState{tracker}, func(ctx context.Context, tracker *trackerState) (err error) {
+		response, err = tracker.client.Announce(ctx, request)
+		return err
+	})
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if tracker.announcing, tracker.accepted = false, held; err != nil || response.GetNeedsFull() {
+		tracker.accepted = nil
+	}
+	n.requestAnnounce() // For what changed meanwhile.
+}
+
+// Locate lists the executors that hold a workspace: complete ones first, then by newest generation.
+func (n *Network) Locate(ctx context.Context, workspaceID id.Workspace) ([]*pb.ExecutorLocation, error) {
+	n.mutex.Lock()
+	up, down := n.rankTrackers(workspaceID)
+	n.mutex.Unlock()
+	var response *pb.ListHoldersResponse
+	err := n.callTracker(ctx, append(up, down...), func(ctx context.Context, tracker *trackerState) (err error) {
+		response, err = tracker.client.ListHolders(ctx, &pb.ListHoldersRequest{WorkspaceId: workspaceID.Bytes()})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	self := n.config.Identity.Subject
+	locations := make(map[string]*pb.ExecutorLocation)
+	for _, holder := range response.GetHolders() {
+		locations[holder.GetName()] = &pb.ExecutorLocation{Name: holder.GetName(), Zone: holder.GetZone(), Generation: holder.GetGeneration(), Complete: holder.GetComplete()}
+	}
+	for _, summary := range n.config.Cache.ListWorkspaces() {
+		if summary.WorkspaceID == workspaceID {
+			locations[self.Name] = &pb.ExecutorLocation{Name: self.Name, Zone: self.Zone, Generation: uint64(summary.Generation), Complete: summary.Complete}
+		}
+	}
+	// Ties are in an order that is stable, and different for each workspace.
+	tieBreakers := make(map[string]string, len(locations))
+	for name := range locations {
+		tieBreakers[name] = chunk.ComputeHash(append(workspaceID.Bytes(), name...)).String()
+	}
+	return slices.SortedFunc(maps.Values(locations), func(a, b *pb.ExecutorLocation) int {
+		if a.GetComplete() != b.GetComplete() {
+			if a.GetComplete() {
+				return -1
+			}
+			return 1
+		}
+		return cmp.Or(cmp.Compare(b.GetGeneration(), a.GetGeneration()), cmp.Compare(tieBreakers[a.GetName()], tieBreakers[b.GetName()]))
+	}), nil
+}

@@ -1,0 +1,93 @@
+// Package peer shares cached manifests and chunks between the executors of a zone.
+//
+// Everything here is best effort. What peers do not deliver, correct and in time, the
+// caller reads from storage.
+package peer
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/transport"
+)
+
+const (
+	// maxUploadCount bounds the streams that an executor serves. A refused peer asks for another source.
+	maxUploadCount = 32
+	// frameCacheLength bounds the recently received frames that are relayed without compressing them again.
+	frameCacheLength = 128
+)
+
+var (
+	// ManifestBytes counts the bytes of manifests that this process received, by source: "storage" or "peer".
+	ManifestBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "snapws_fetch_manifest_bytes_total", Help: "Bytes of manifests received."}, []string{"source"})
+
+	receivedChunkBytes    = packclient.FetchBytes.WithLabelValues("peer")
+	receivedManifestBytes = ManifestBytes.WithLabelValues("peer")
+	sentBytes             = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_peer_sent_bytes_total", Help: "Bytes sent to peers."})
+	sourceFailures        = promauto.NewCounterVec(prometheus.CounterOpts{Name: "snapws_peer_failures_total", Help: "Peers that a download abandoned."}, []string{"reason"})
+)
+
+// Config configures a Network.
+type Config struct {
+	Identity *identity.Identity
+	// Address is where peers reach Handler. If it is empty, nothing is shared or
+	// downloaded, and the trackers only learn what this executor holds.
+	Address string
+	// UploadRateLimit caps the bytes per second sent to peers. 0 is no cap.
+	UploadRateLimit int64
+	Cache           *cache.Cache
+	Cluster         packclient.Cluster
+}
+
+// Network is an executor's connection to the trackers and to its peers.
+type Network struct {
+	config                    Config
+	trackerClient, peerClient *http.Client
+	session                   uint64
+	uploadSlots               *semaphore.Weighted
+	uploadLimiter             *rate.Limiter
+	// frames maps the hash of a list of chunk hashes to the verified encoding of those chunks.
+	frames *lru.Cache[chunk.Hash, []byte]
+	// downloadRate is the bytes per second of the latest large download.
+	downloadRate atomic.Int64
+	announceNow  chan struct{}
+
+	mutex     sync.Mutex
+	sequence  uint64
+	transfers map[id.Workspace]*transfer
+	trackers  map[string]*trackerState // By address.
+}
+
+// NewNetwork returns a Network. Run keeps the trackers informed.
+func NewNetwork(config Config) *Network {
+	frames, _ := lru.New[chunk.Hash, []byte](frameCacheLength) // It fails only for a length below 1.
+	limit := rate.Inf
+	if config.UploadRateLimit > 0 {
+		limit = rate.Limit(config.UploadRateLimit)
+	}
+	return &Network{
+		config: config, session: rand.Uint64(), frames: frames, announceNow: make(chan struct{}, 1),
+		trackerClient: transport.NewClient(config.Identity, identity.Storage), peerClient: transport.NewClient(config.Identity, identity.Executor),
+		uploadSlots: semaphore.NewWeighted(maxUploadCount), uploadLimiter: rate.NewLimiter(limit, chunk.MaxEncodedSize),
+		transfers: make(map[id.Workspace]*transfer), trackers: make(map[string]*trackerState),
+	}
+}
+
+// withoutCompression keeps Connect from compressing frames a second time.
+var withoutCompression = connect.WithCompressMinBytes(math.MaxInt32)
