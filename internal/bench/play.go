@@ -29,6 +29,9 @@ type player struct {
 // PlayTrace plays the shard's runs, counting arrivals from start, or from when it is ready if start is zero.
 // It is open-loop: a run starts on schedule however many earlier ones are still waiting.
 func PlayTrace(ctx context.Context, traffic Traffic, target Target, shard Shard, start time.Time) (*Record, error) {
+	if !start.IsZero() && time.Since(start) > 0 {
+		return nil, fmt.Errorf("start time %s passed %v ago", start.Format(time.RFC3339), time.Since(start).Round(time.Millisecond))
+	}
 	var err error
 	if target.ScratchDirectory, err = os.MkdirTemp(target.ScratchDirectory, "mounts"); err != nil {
 		return nil, err
@@ -46,9 +49,6 @@ func PlayTrace(ctx context.Context, traffic Traffic, target Target, shard Shard,
 	}
 	// Keeping the monotonic reading makes later offsets independent of the wall clock.
 	if p.start = time.Now(); !start.IsZero() {
-		if start.Before(p.start) {
-			return nil, fmt.Errorf("start time %s passed %v ago", start.Format(time.RFC3339), p.start.Sub(start).Round(time.Millisecond))
-		}
 		p.start = p.start.Add(start.Sub(p.start))
 	}
 	record := &Record{Version: recordVersion, Traffic: traffic, Shard: shard, Runs: make([]RunRecord, len(plans))}

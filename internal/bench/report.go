@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"text/tabwriter"
@@ -203,10 +202,9 @@ func findLongestCommitGap(traffic Traffic, runs []playedRun) time.Duration {
 	return longest
 }
 
-// WriteText prints the report for people.
-func (r *Report) WriteText(output io.Writer) error {
+// WriteText prints the report for people. The caller flushes table.
+func (r *Report) WriteText(table *tabwriter.Writer) {
 	traffic := r.Traffic
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%g runs/s for %v on %d workspaces of %s on average, runs of %v, %s placement, seed %d\n\n", traffic.RunsPerSecond,
 		traffic.Duration, traffic.WorkspaceCount, formatBytes(traffic.MeanWorkspaceBytes), traffic.MeanRunTime, traffic.Placement, traffic.Seed)
 	fmt.Fprintf(table, "p99 overhead per run: %.1f ms\n\noverhead (ms)\truns\tp50\tp90\tp99\tmax\n", r.Overhead.P99)
@@ -231,7 +229,6 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, message := range slices.Concat(r.Violations, r.Errors) {
 		fmt.Fprintf(table, "  %q\n", message)
 	}
-	return table.Flush()
 }
 
 func formatBytes(count int64) string { return humanize.Bytes(uint64(max(count, 0))) }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/devcluster"
+	"github.com/quillfern/snapws/internal/identity"
 )
 
 // Client is the part of *client.Client that the benchmark uses.
@@ -37,6 +39,18 @@ type Target struct {
 	ScratchDirectory string
 	// RetryTimeout bounds the retries of one mount or commit. After it the run is unsaved.
 	RetryTimeout time.Duration
+}
+
+// AddCluster adds every node of a development cluster.
+func (t *Target) AddCluster(cluster *devcluster.Cluster) {
+	for _, node := range cluster.Nodes {
+		if node.Role == identity.Storage {
+			t.StorageMetricsURLs = append(t.StorageMetricsURLs, node.MetricsURL)
+		} else {
+			t.Executors = append(t.Executors, Executor{node.Name, client.New(node.Socket)})
+			t.ExecutorMetricsURLs = append(t.ExecutorMetricsURLs, node.MetricsURL)
+		}
+	}
 }
 
 // Shard selects one of Count equal parts of the workspaces to create, and of the trace.

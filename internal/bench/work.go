@@ -116,8 +116,6 @@ func (d directoryEditor) removeFile(path string) error {
 	return os.Remove(filepath.Join(string(d), path))
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // fileState summarizes a file. A CRC can be extended by an append without the earlier bytes. The zero value is an absent file.
 type fileState struct {
 	ownerMode fs.FileMode
@@ -126,7 +124,7 @@ type fileState struct {
 }
 
 func (s *fileState) Write(data []byte) (int, error) {
-	s.checksum = crc32.Update(s.checksum, castagnoli, data)
+	s.checksum = crc32.Update(s.checksum, crc32.MakeTable(crc32.Castagnoli), data)
 	s.size += int64(len(data))
 	return len(data), nil
 }

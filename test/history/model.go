@@ -1,0 +1,140 @@
+package history
+
+import (
+	"crypto/sha256"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/bench/tree"
+)
+
+// generation is one state of a workspace.
+type generation struct {
+	content Snapshot
+	journal []byte
+	// changes maps each changed path to its entries before and after.
+	changes map[string][2]tree.Entry
+	// operation created the generation. It is nil for the first.
+	operation *Operation
+}
+
+// model is a workspace as the commit rules define it, written for clarity: it scans the history for every question.
+type model struct {
+	// generations is indexed by number. Index 0 is unused.
+	generations []generation
+}
+
+func (m *model) getHead() uint64 { return uint64(len(m.generations) - 1) }
+
+func (m *model) addGeneration(operation *Operation, content tree.Listing, journal []byte) {
+	previous := m.generations[m.getHead()].content.toListing()
+	next := generation{content: NewSnapshot(content), journal: journal, changes: map[string][2]tree.Entry{}, operation: operation}
+	for _, changedPath := range tree.FindDifferences(previous, content, func(left, right tree.Entry) bool { return left == right }) {
+		next.changes[changedPath] = [2]tree.Entry{previous[changedPath], content[changedPath]}
+	}
+	m.generations = append(m.generations, next)
+}
+
+// mountState is what decides the verdict on a mount's next commit.
+type mountState struct {
+	generation uint64
+	// saved is the mount's content when it was mounted, rebased or last committed.
+	saved Snapshot
+	// bases holds the generation of each path that the mount committed verbatim.
+	bases map[string]uint64
+	// lastGeneration is the mount's last accepted commit, else its base.
+	lastGeneration uint64
+}
+
+// proposal is a mount's unsaved changes at the time of one operation.
+type proposal struct {
+	*Operation
+	mountGeneration uint64
+	bases           map[string]uint64
+	// delta maps each changed path to its saved and its new entry.
+	delta map[string][2]tree.Entry
+}
+
+func (s *mountState) buildProposal(operation *Operation) proposal {
+	p := proposal{operation, s.generation, maps.Clone(s.bases), map[string][2]tree.Entry{}}
+	saved, content := s.saved.toListing(), operation.Content.toListing()
+	for _, changedPath := range tree.FindDifferences(saved, content, tree.Entry.HasSameContent) {
+		p.delta[changedPath] = [2]tree.Entry{saved[changedPath], content[changedPath]}
+	}
+	return p
+}
+
+// applyProposal returns generation number with the proposal's changes on top. Its journal lines follow upstream's.
+func (m *model) applyProposal(p proposal, number uint64) (tree.Listing, []byte) {
+	content, journal := m.generations[number].content.toListing(), m.generations[number].journal
+	for changedPath, change := range p.delta {
+		if content[changedPath] = change[1]; !change[1].Exists() {
+			delete(content, changedPath)
+		}
+	}
+	if p.JournalTail != "" {
+		if p.Kind != Commit || number != m.getHead() {
+			journal = slices.Clip(journal) // Only the next generation may extend the shared array.
+		}
+		journal = append(journal, p.JournalTail...)
+		entry := content[JournalPath]
+		entry.Size, entry.Hash = int64(len(journal)), sha256.Sum256(journal)
+		content[JournalPath] = entry
+	}
+	return content, journal
+}
+
+func isWithin(candidate, directory string) bool {
+	return directory == "" || strings.HasPrefix(candidate+"/", directory+"/")
+}
+
+// verdict says what the commit rules allow. It has a reason if a refusal is required.
+type verdict struct {
+	reason    string
+	mayRefuse bool
+}
+
+// judgeProposal applies the commit rules to the proposal as if head were the newest generation.
+func (m *model) judgeProposal(p proposal, head uint64) (result verdict) {
+	headContent := m.generations[head].content.toListing()
+	for number := p.mountGeneration + 1; number <= head; number++ {
+		isForeign := m.generations[number].operation.MountPath != p.MountPath
+		// The rules leave open whether a generation without changes fails --require-head.
+		result.mayRefuse = result.mayRefuse || isForeign && p.RequireHead
+		for changedPath, upstream := range m.generations[number].changes {
+			isRequired := p.RequireHead || slices.ContainsFunc(p.RequireUnchanged, func(root string) bool { return isWithin(changedPath, root) })
+			if isForeign && isRequired {
+				return verdict{"a precondition covers " + changedPath, true}
+			}
+			own, isInDelta := p.delta[changedPath]
+			switch {
+			case !isInDelta, number <= p.bases[changedPath], p.IsUnion && changedPath == JournalPath:
+			case own[1].Mode.IsDir() && !own[0].Exists() && own == upstream:
+				// Both sides created the same directory.
+			case own[1].Mode.IsDir() && !own[0].Mode.IsDir() && own[1] == headContent[changedPath]:
+				// Both sides have the same new directory, but reached it in different ways.
+				result.mayRefuse = true
+			default:
+				return verdict{"upstream changed " + changedPath, true}
+			}
+		}
+	}
+	p.JournalTail = ""
+	content, _ := m.applyProposal(p, head)
+	for entryPath := range content {
+		if parent := path.Dir(entryPath); parent != "." && !content[parent].Mode.IsDir() {
+			return verdict{"the result has no parent directory for " + entryPath, true}
+		}
+	}
+	return result
+}
+
+// isJournalMerged reports whether accepting the proposal now would merge its journal with upstream's.
+func (m *model) isJournalMerged(p proposal) bool {
+	return slices.ContainsFunc(m.generations[max(p.mountGeneration, p.bases[JournalPath])+1:], func(g generation) bool {
+		_, isChanged := g.changes[JournalPath]
+		return isChanged
+	})
+}

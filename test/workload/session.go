@@ -1,0 +1,336 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/test/history"
+)
+
+const retryInterval = 50 * time.Millisecond
+
+// Driver makes the calls of one client. It is not safe for concurrent use.
+type Driver struct {
+	History  *history.History
+	Executor *Executor
+	Random   *rand.Rand
+	// NewPath returns an unused path.
+	NewPath func() string
+	// CallTimeouts holds the timeouts that each call chooses from.
+	CallTimeouts []time.Duration
+}
+
+// runCall records one request. ctx only detects a stall.
+func (d *Driver) runCall(ctx context.Context, operation *history.Operation, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, chooseOne(d.Random, d.CallTimeouts...))
+	defer cancel()
+	return d.History.RunCall(operation, func() error { return request(ctx) })
+}
+
+func isRetryable(err error) bool { return err != nil && client.GetCode(err).IsRetryable() }
+
+func classifyError(err error) history.Outcome {
+	switch {
+	case err == nil:
+		return history.Succeeded
+	case errors.Is(err, client.ErrConflict):
+		return history.Refused
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return history.Unknown
+	}
+	return history.NotApplied
+}
+
+// resolveCall repeats a request whose outcome is unknown until it has a final one, or until isLost.
+func (d *Driver) resolveCall(ctx context.Context, operation *history.Operation, isLost func() bool, request func(context.Context) error) error {
+	err := d.runCall(ctx, operation, request)
+	operation.Outcome = classifyError(err)
+	for operation.Outcome == history.Unknown && !isLost() {
+		if ctx.Err() != nil {
+			d.History.AddViolation("stall: the outcome stays unknown in %v", operation)
+			break
+		}
+		time.Sleep(retryInterval)
+		// A retryable error now may mean only that the executor is unreachable.
+		if err = d.runCall(ctx, operation, request); !isRetryable(err) && !isLost() {
+			operation.Outcome = classifyError(err)
+		}
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		operation.Conflicts = refusal.Conflicts
+	}
+	return err
+}
+
+// Session is a mount and its reference: a plain directory that receives the same edits.
+// A method that returns false has ended the session's usefulness, and only Close may follow.
+type Session struct {
+	*Driver
+	// Generation is the mount's base.
+	Generation uint64
+
+	workspace, path, reference         string
+	isLazy                             bool
+	damageCount, lossCount, spaceEpoch int64
+	edits                              []string
+	journalTail                        string
+	commitCount                        int
+}
+
+func (s *Session) newOperation(kind history.Kind) *history.Operation {
+	operation := &history.Operation{Kind: kind, Workspace: s.workspace, Executor: s.Executor.Name, MountPath: s.path, Edits: s.edits, JournalTail: s.journalTail}
+	s.edits = nil
+	if kind != history.Mount {
+		operation.Content = history.NewSnapshot(s.scanReference())
+	}
+	return operation
+}
+
+func (s *Session) scanReference() tree.Listing {
+	listing, err := tree.Scan(s.reference)
+	if err != nil {
+		s.History.AddViolation("the test cannot read its reference directory: %w", err)
+	}
+	return listing
+}
+
+func (s *Session) isDamaged() bool { return s.Executor.damageCount.Load() != s.damageCount }
+
+func (s *Session) isLost() bool { return s.Executor.lossCount.Load() != s.lossCount }
+
+// reportFailure records err as a violation, unless the mount's kind or a fault explains it. It returns false.
+func (s *Session) reportFailure(action string, err error) bool {
+	wasFull := s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
+	isLazyFailure := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED)
+	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !errors.Is(err, syscall.ENOSPC)) {
+		s.History.AddViolation("%s in mount %q (lazy=%v) of %q on %s, after %q: %w", action, s.path, s.isLazy, s.workspace, s.Executor.Name, s.edits, err)
+	}
+	return false
+}
+
+// OpenSession mounts workspace and reads all of it. It returns nil if the mount failed.
+func (d *Driver) OpenSession(ctx context.Context, workspace string, options client.MountOptions) *Session {
+	return d.openSession(ctx, workspace, workspace, 0, options)
+}
+
+// openSession mounts mounted, which is workspace itself or a fork of its generation forkedGeneration.
+func (d *Driver) openSession(ctx context.Context, workspace, mounted string, forkedGeneration uint64, options client.MountOptions) *Session {
+	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), reference: d.NewPath(), isLazy: options.Lazy}
+	if !s.mountWorkspace(ctx, mounted, forkedGeneration, options) {
+		s.Close(ctx)
+		return nil
+	}
+	return s
+}
+
+func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGeneration uint64, options client.MountOptions) bool {
+	s.Executor.files.RLock()
+	defer s.Executor.files.RUnlock()
+	s.damageCount, s.lossCount, s.spaceEpoch = s.Executor.damageCount.Load(), s.Executor.lossCount.Load(), s.Executor.spaceEpoch.Load()
+	operation := s.newOperation(history.Mount)
+	defer s.History.AddOperation(operation)
+	err := s.runCall(ctx, operation, func(ctx context.Context) error {
+		mount, err := s.Executor.Client.Mount(ctx, mounted, s.path, options)
+		operation.Generation = mount.Generation
+		return err
+	})
+	operation.Outcome = classifyError(err)
+	if requested := max(forkedGeneration, options.Generation); requested != 0 {
+		operation.Kind, operation.Generation = history.MountGeneration, requested
+	}
+	if err == nil {
+		return s.observeSnapshot(operation)
+	}
+	if entries, readErr := os.ReadDir(s.path); operation.Outcome == history.NotApplied && (len(entries) > 0 || readErr != nil && !errors.Is(readErr, fs.ErrNotExist)) {
+		s.History.AddViolation("P5: the failed mount left %d entries (%v) in %v", len(entries), readErr, operation)
+	}
+	isCollected := options.Generation != 0 && errors.Is(err, client.ErrNotFound)
+	if !isRetryable(err) && !isCollected {
+		s.History.AddViolation("P5: the error is not retryable in %v", operation)
+	}
+	return false
+}
+
+// observeSnapshot makes the reference a copy of the mount, and records the content.
+func (s *Session) observeSnapshot(operation *history.Operation) bool {
+	s.Generation = operation.Generation
+	if err := errors.Join(os.RemoveAll(s.reference), os.Mkdir(s.reference, 0o755), tree.Copy(s.path, s.reference)); err != nil {
+		return s.reportFailure("first read", err)
+	}
+	operation.Observed, operation.IsObserved = history.NewSnapshot(s.scanReference()), true
+	return true
+}
+
+func getErrno(err error) syscall.Errno {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	if errno == syscall.ENOTEMPTY { // POSIX allows either for a rename onto a directory with children.
+		return syscall.EEXIST
+	}
+	return errno
+}
+
+// ApplyEdit applies edit to the mount and to the reference, where it must have the same result.
+// It also edits a damaged mount, whose commit must then fail or hold the reference's content.
+func (s *Session) ApplyEdit(edit Edit) bool {
+	s.Executor.files.RLock()
+	defer s.Executor.files.RUnlock()
+	if s.isLost() {
+		return false
+	}
+	s.edits = append(s.edits, edit.Description)
+	expected, actual := edit.Apply(s.reference), edit.Apply(s.path)
+	if getErrno(expected) != getErrno(actual) || (expected == nil) != (actual == nil) {
+		return s.reportFailure("edit", fmt.Errorf("a plain directory gives %v, and the mount gives %w", fmt.Sprint(expected), actual))
+	}
+	return true
+}
+
+// ApplyRandomEdits applies count edits from ChooseEdit.
+func (s *Session) ApplyRandomEdits(count int) bool {
+	for range count {
+		edit, err := ChooseEdit(s.Random, s.reference)
+		if err != nil {
+			return s.reportFailure("choice of an edit", err)
+		}
+		if !s.ApplyEdit(edit) {
+			return false
+		}
+	}
+	return true
+}
+
+// AppendToJournal appends a line that no other session writes.
+func (s *Session) AppendToJournal() bool {
+	line := fmt.Sprintf("%016x\n", s.Random.Uint64())
+	s.journalTail += line
+	return s.ApplyEdit(newEdit("append %q", func(root string) error {
+		file, err := os.OpenFile(filepath.Join(root, history.JournalPath), os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteString(line)
+		return errors.Join(err, file.Close())
+	}, line))
+}
+
+// CheckContent checks that the mount still shows its base plus its own changes.
+func (s *Session) CheckContent() bool {
+	s.Executor.files.RLock()
+	defer s.Executor.files.RUnlock()
+	actual, err := tree.Scan(s.path)
+	if err == nil {
+		err = history.CompareSnapshots(history.NewSnapshot(s.scanReference()), history.NewSnapshot(actual))
+	}
+	return err == nil || s.reportFailure("P2: read", err)
+}
+
+// finishOperation records operation, and returns whether the session can go on.
+func (s *Session) finishOperation(operation *history.Operation, err error) bool {
+	s.History.AddOperation(operation)
+	if err != nil && !isRetryable(err) && operation.Outcome != history.Refused {
+		return s.reportFailure(operation.String(), err)
+	}
+	return operation.Outcome != history.Unknown && !s.isDamaged()
+}
+
+// CheckStatus records the mount's list of changes.
+func (s *Session) CheckStatus(ctx context.Context) bool {
+	operation := s.newOperation(history.Status)
+	err := s.runCall(ctx, operation, func(ctx context.Context) error {
+		status, err := s.Executor.Client.GetStatus(ctx, s.path)
+		operation.Generation, operation.Changes = status.Generation, status.Changes
+		return err
+	})
+	if operation.Outcome = classifyError(err); s.isDamaged() {
+		operation.Outcome = history.NotApplied
+	}
+	return s.finishOperation(operation, err)
+}
+
+// Commit commits the mount and resolves the outcome. It sets the message and, for half of the commits, a request ID.
+func (s *Session) Commit(ctx context.Context, options client.CommitOptions) (outcome history.Outcome, isUsable bool) {
+	s.commitCount++
+	operation := s.newOperation(history.Commit)
+	operation.Token = fmt.Sprintf("%s-%d", filepath.Base(s.path), s.commitCount)
+	operation.IsUnion, operation.RequireHead, operation.RequireUnchanged = options.Merge == client.MergeUnion, options.RequireHead, options.RequireUnchanged
+	options.Message, options.RequestID = operation.Token, chooseOne(s.Random, "", operation.Token)
+	var result client.CommitResult
+	commit := func(ctx context.Context) (err error) {
+		result, err = s.Executor.Client.Commit(ctx, s.path, options)
+		return err
+	}
+	if s.isLost() {
+		return history.NotApplied, false
+	}
+	err := s.resolveCall(ctx, operation, s.isLost, commit)
+	if operation.Outcome == history.Succeeded {
+		operation.Generation, s.journalTail = result.Generation, ""
+		// A repeat must return the same generation, with or without a request ID.
+		if s.Random.IntN(8) == 0 && !s.isDamaged() && s.runCall(ctx, &history.Operation{}, commit) == nil && result.Generation != operation.Generation && !s.isDamaged() {
+			s.History.AddViolation("I5: a repeat returned %+v for %v", result, operation)
+		}
+	}
+	return operation.Outcome, s.finishOperation(operation, err)
+}
+
+// Rebase moves the mount to the head and reads all of it.
+func (s *Session) Rebase(ctx context.Context, merge client.MergeMode) bool {
+	s.Executor.files.RLock()
+	defer s.Executor.files.RUnlock()
+	if s.isDamaged() {
+		return false
+	}
+	operation := s.newOperation(history.Rebase)
+	operation.IsUnion = merge == client.MergeUnion
+	// A repeat would be a second rebase, so an unknown outcome ends the session.
+	err := s.resolveCall(ctx, operation, func() bool { return true }, func(ctx context.Context) error {
+		result, err := s.Executor.Client.Rebase(ctx, s.path, client.RebaseOptions{Merge: merge})
+		operation.Generation = result.Generation
+		return err
+	})
+	isReadable := err != nil || s.observeSnapshot(operation)
+	return s.finishOperation(operation, err) && isReadable
+}
+
+// ChoosePreconditions returns options that usually have no precondition.
+func (s *Session) ChoosePreconditions() client.CommitOptions {
+	switch s.Random.IntN(10) {
+	case 0:
+		return client.CommitOptions{RequireHead: true}
+	case 1:
+		return client.CommitOptions{RequireUnchanged: []string{chooseOne(s.Random, append(s.scanReference().ListPaths(), "a/b")...)}}
+	}
+	return client.CommitOptions{}
+}
+
+// Close discards the mount, if there is one, and waits for an unreachable executor.
+func (s *Session) Close(ctx context.Context) {
+	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
+	if err := RemoveMount(ctx, s.Executor.Client, s.path); err != nil {
+		s.reportFailure("unmount", err)
+	}
+}
+
+// RemoveMount discards the mount at path, if there is one. It retries until ctx ends.
+func RemoveMount(ctx context.Context, executor *client.Client, path string) error {
+	for {
+		err := executor.Unmount(ctx, path, client.UnmountOptions{Discard: true})
+		if err == nil || errors.Is(err, client.ErrNotFound) {
+			_ = os.Remove(path) // The executor may have removed it.
+			return nil
+		}
+		if !isRetryable(err) || ctx.Err() != nil {
+			return err
+		}
+		time.Sleep(retryInterval)
+	}
+}
