@@ -10,6 +10,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/reservation"
@@ -28,6 +29,7 @@ type service struct {
 	packs        *packstore.Store
 	verifier     *verify.Verifier
 	members      *membership.Controller
+	collector    *gc.Collector
 	reservations *reservation.Queue
 	clock        clockSource
 	// manifestSlots bounds the whole manifests being sent.

@@ -20,6 +20,7 @@ import (
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/internal/storage/consensus"
+	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -98,6 +99,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	api := newService(config, self, local, packs)
 	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api, httpClient}, packs)
+	api.collector = gc.New(local.nodeID, local, packClient, packs)
 
 	mux := http.NewServeMux()
 	path, handler := pbconnect.NewStorageServiceHandler(api, connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), apierror.WithInterceptor(), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
@@ -109,6 +111,7 @@ func Run(ctx context.Context, config Config) error {
 
 	group.Go(func() error { return packs.Run(ctx) })
 	group.Go(func() error { return api.members.Run(ctx) })
+	group.Go(func() error { return api.collector.Run(ctx) })
 	group.Go(func() error { return client.Run(ctx) })
 	group.Go(func() error { return api.runLeaderDuties(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, listener, self, mux) })

@@ -212,11 +212,16 @@ func (c *Collector) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo,
 	return workspaces, err
 }
 
+// CollectWorkspace makes one attempt at a full pass, without rate limits.
+func (c *Collector) CollectWorkspace(ctx context.Context, workspaceID id.Workspace) (freedBytes int64, err error) {
+	return c.runPass(ctx, workspaceID, true)
+}
+
 func (c *Collector) forcePass(ctx context.Context, workspaceID id.Workspace, freed *atomic.Int64) error {
 	delays := backoff.NewExponentialBackOff()
 	delays.InitialInterval = 100 * time.Millisecond
 	_, err := backoff.Retry(ctx, func() (struct{}, error) {
-		freedBytes, err := c.runPass(ctx, workspaceID, true)
+		freedBytes, err := c.CollectWorkspace(ctx, workspaceID)
 		freed.Add(freedBytes)
 		return struct{}{}, err
 	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxForcedAttempts), backoff.WithMaxElapsedTime(0))

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
@@ -106,14 +107,24 @@ func (v *View) ListPackedChunks(command *pb.Command) (hashes []chunk.Hash, packs
 			return nil, nil, nil
 		}
 	}
-	packs = append(packs, delta.GetPacks()...)
+	for _, pack := range delta.GetPacks() {
+		// A pack that is already in the catalog may have been re-encoded.
+		packs = append(packs, cmp.Or(v.getPack(pack.Id).GetPack(), pack))
+	}
 	for _, packID := range stage.GetPackIds() {
 		packs = append(packs, v.getPack(packID).GetPack())
 	}
-	if len(packs) == 0 {
+	if len(packs) == 0 || v.get(makeKey(tableResult, command.GetRequestId())) != nil || slices.ContainsFunc(delta.GetPacks(), v.isUploadExpired) {
 		return nil, nil, nil
 	}
 	return v.listPackedChunks(command, stage), packs, nil
+}
+
+// isUploadExpired reports whether the pack's files may be gone, and apply will refuse it.
+func (v *View) isUploadExpired(pack *pb.Pack) bool {
+	horizon := getUploadHorizon(v.getGlobal())
+	hasReceipt := slices.ContainsFunc(pack.Shards, func(shard *pb.Shard) bool { return shard.StoredClock >= horizon })
+	return v.getPack(pack.Id) == nil && (!hasReceipt || v.get(makeKey(tableDroppedLayout, pack.LayoutId)) != nil)
 }
 
 // listPackedChunks leaves every refusal to apply, which records it.

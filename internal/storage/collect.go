@@ -1,0 +1,25 @@
+package storage
+
+import (
+	"context"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Collect collects and compacts now, and returns once the packs are re-encoded and the unused files are deleted.
+func (s *service) Collect(ctx context.Context, request *pb.CollectRequest) (*pb.CollectResponse, error) {
+	var workspaceID id.Workspace
+	if name := request.GetWorkspace(); name != "" {
+		workspace, err := s.GetWorkspace(ctx, &pb.GetWorkspaceRequest{Workspace: name})
+		if err != nil {
+			return nil, err
+		}
+		workspaceID = id.Workspace(workspace.GetId())
+	}
+	freedBytes, err := s.collector.Collect(ctx, request.GetWorkspace())
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CollectResponse{FreedBytes: freedBytes}, s.packs.MaintainCluster(ctx, workspaceID)
+}
