@@ -17,12 +17,10 @@ import (
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/verify"
 	"github.com/quillfern/snapws/proto/pb"
-	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
 // service implements StorageService. This file has its reads.
 type service struct {
-	pbconnect.UnimplementedStorageServiceHandler
 	config       Config
 	self         *identity.Identity
 	replica      *replica

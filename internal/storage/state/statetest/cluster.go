@@ -68,6 +68,9 @@ func New(t testing.TB) *Cluster {
 func (c *Cluster) Restart() {
 	c.Machine = state.NewMachine()
 	require.NoError(c.T, c.Machine.Reload(c.DB))
+	global, err := c.GetView().GetGlobal()
+	require.NoError(c.T, err)
+	c.index, c.clock = global.Index, global.Clock
 }
 
 // ApplyEncoded applies one log entry.
