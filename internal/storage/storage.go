@@ -24,6 +24,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storage/tracker"
 	"github.com/quillfern/snapws/internal/storage/verify"
 	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/internal/transport"
@@ -107,6 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, local.Handler()))
 	path, handler = pbconnect.NewBackupServiceHandler(backupService{local, packs}, apierror.WithInterceptor())
 	mux.Handle(path, transport.RequireRole(identity.Storage, handler))
+	mux.Handle(tracker.New().Handler())
 	mux.Handle("/", packs.Handler())
 
 	group.Go(func() error { return packs.Run(ctx) })

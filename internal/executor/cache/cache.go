@@ -44,7 +44,7 @@ type Cache struct {
 	used, reserved atomic.Int64
 	// spaceMutex serializes reservations.
 	spaceMutex sync.Mutex
-	onRetired  atomic.Pointer[func(SegmentID)]
+	onRetired  atomic.Pointer[func(segmentPath string)]
 	changed    chan struct{}
 
 	// mutex may be taken with a workspace's locks held, never the other way around.
@@ -224,11 +224,11 @@ func (c *Cache) setSummary(s *slot, generation manifest.Generation, complete boo
 
 // OnSegmentRetired sets the function that is told when new pins can no longer have a
 // segment. It may be told more than once, and must not wait for a call into the cache.
-func (c *Cache) OnSegmentRetired(notify func(SegmentID)) { c.onRetired.Store(&notify) }
+func (c *Cache) OnSegmentRetired(notify func(segmentPath string)) { c.onRetired.Store(&notify) }
 
-func (c *Cache) notifyRetired(segmentID SegmentID) {
+func (c *Cache) notifyRetired(segmentPath string) {
 	if notify := c.onRetired.Load(); notify != nil {
-		(*notify)(segmentID)
+		(*notify)(segmentPath)
 	}
 }
 
@@ -239,9 +239,10 @@ func (c *Cache) removeFiles(directory string, keep func(name string) bool) {
 		if keep(entry.Name()) {
 			continue
 		}
-		if segmentID, err := id.Parse[SegmentID](strings.TrimSuffix(entry.Name(), segmentSuffix)); err == nil {
-			c.notifyRetired(segmentID)
+		path := filepath.Join(directory, entry.Name())
+		if strings.HasSuffix(path, segmentSuffix) {
+			c.notifyRetired(path)
 		}
-		_ = os.RemoveAll(filepath.Join(directory, entry.Name()))
+		_ = os.RemoveAll(path)
 	}
 }

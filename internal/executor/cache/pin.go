@@ -162,15 +162,19 @@ func (p *Pin) findChunk(hash chunk.Hash) (indexEntry, bool) {
 	return entry, found && slices.Contains(p.segments, entry.segment)
 }
 
-// LocateChunk finds a chunk in the attached segments. After Attach it finds every chunk of the tree.
-func (p *Pin) LocateChunk(hash chunk.Hash) (Location, bool) {
+// LocateChunkFile returns the attached segment that has a chunk, and its offset there, which is a
+// multiple of BlockSize. After Attach it finds every chunk of the tree. A path is never reused.
+func (p *Pin) LocateChunkFile(hash chunk.Hash) (segmentPath string, offset int64, found bool) {
 	entry, found := p.findChunk(hash)
-	return Location{Segment: entry.segment, Offset: int64(entry.block) * BlockSize}, found
+	if !found {
+		return "", 0, false
+	}
+	return entry.segment.path, int64(entry.block) * BlockSize, true
 }
 
-// HasSegment reports whether a segment is attached, and so was intact when the pin was made.
-func (p *Pin) HasSegment(segmentID SegmentID) bool {
-	return slices.ContainsFunc(p.segments, func(segment *Segment) bool { return segment.id == segmentID })
+// HasSegmentFile reports whether a segment is attached, and so was intact when the pin was made.
+func (p *Pin) HasSegmentFile(path string) bool {
+	return slices.ContainsFunc(p.segments, func(segment *Segment) bool { return segment.path == path })
 }
 
 // ReadCachedChunk returns a verified chunk from the attached or the current segments, or ErrMissing.

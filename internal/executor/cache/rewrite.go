@@ -156,7 +156,7 @@ func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) b
 	w.mutex.Unlock()
 
 	for _, segment := range segments {
-		w.cache.notifyRetired(segment.id)
+		w.cache.notifyRetired(segment.path)
 	}
 	if err := w.flush(); err != nil {
 		slog.Warn("cannot publish a cache segment", "error", err)
@@ -203,9 +203,9 @@ func (w *Workspace) removeUnpinned() {
 	})
 	w.mutex.Unlock()
 	for _, segment := range unpinned {
-		w.cache.notifyRetired(segment.id) // A pin may have built a layer over it since its retirement.
-		_ = os.Remove(segment.path)       // A leftover is deleted when the workspace is next loaded.
+		w.cache.notifyRetired(segment.path) // A pin may have built a layer over it since its retirement.
+		_ = os.Remove(segment.path)         // A leftover is deleted when the workspace is next loaded.
 		_ = segment.file.Close()
-		w.slot.addUsage(-segment.Size())
+		w.slot.addUsage(-segment.getSize())
 	}
 }

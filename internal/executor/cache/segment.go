@@ -33,13 +33,6 @@ const (
 // SegmentID names a segment. It is never reused.
 type SegmentID = id.ID[Segment]
 
-// Location is where a chunk's bytes are.
-type Location struct {
-	Segment *Segment
-	// Offset is a multiple of BlockSize.
-	Offset int64
-}
-
 type segmentState = pb.CacheSegmentState
 
 const (
@@ -91,17 +84,7 @@ type Segment struct {
 	pinCount int // Guarded by the workspace's mutex.
 }
 
-// ID returns the segment's identifier.
-func (s *Segment) ID() SegmentID { return s.id }
-
-// Path returns the name of the file.
-func (s *Segment) Path() string { return s.path }
-
-// File returns the open file. It is valid while a view has the segment, and must not be closed or written.
-func (s *Segment) File() *os.File { return s.file }
-
-// Size returns the current length of the file. It can grow.
-func (s *Segment) Size() int64 {
+func (s *Segment) getSize() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.size

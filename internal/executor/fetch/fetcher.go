@@ -139,7 +139,7 @@ func (f *Fetcher) Locate(ctx context.Context, workspaceID id.Workspace) ([]*pb.E
 
 // OnSegmentRetired sets the function that is told when no new view can have a segment. It
 // may be told more than once, and must not wait for a call into the Fetcher or a View.
-func (f *Fetcher) OnSegmentRetired(notify func(cache.SegmentID)) { f.cache.OnSegmentRetired(notify) }
+func (f *Fetcher) OnSegmentRetired(notify func(segmentPath string)) { f.cache.OnSegmentRetired(notify) }
 
 func (f *Fetcher) acquire(workspaceID id.Workspace) (*workspace, error) {
 	cached, err := f.cache.Acquire(workspaceID)
