@@ -11,7 +11,9 @@ import (
 )
 
 func (a *app) newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterMountsCommand())
+	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand(),
+		a.newClusterInitCommand(), a.newClusterBootstrapCommand(), a.newClusterIssueCommand(), a.newClusterRenewCommand(),
+		a.newClusterRotateCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterDeclareLostCommand())
 }
 
 func (a *app) newClusterStatusCommand() *cobra.Command {

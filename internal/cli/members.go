@@ -27,7 +27,7 @@ func (a *app) newClusterAddCommand() *cobra.Command {
 Issue the new node's identity, start it, and run this command with that identity. It
 returns once packs have the redundancy of the larger cluster and the node votes.
 The change continues if the command is interrupted; run it again to wait.`,
-		"snapws cluster add --identity-dir /etc/snapws/identity",
+		"snapws cluster add --identity-dir /etc/snapws/storage",
 		func(_ context.Context, self *identity.Identity, storage *storageclient.Client, _ []string) (membershipCall, error) {
 			member := findMemberByName(storage.GetMembership(), self.Name)
 			if member == nil {
@@ -45,7 +45,7 @@ func (a *app) newClusterRemoveCommand() *cobra.Command {
 It returns once other nodes hold the node's packs and the node no longer votes.
 Only then stop the node and erase its disk. Use the identity of any storage node.
 The change continues if the command is interrupted; run it again to wait.`,
-		"snapws cluster remove storage-3 --identity-dir /etc/snapws/identity",
+		"snapws cluster remove storage-3 --identity-dir /etc/snapws/storage",
 		func(ctx context.Context, _ *identity.Identity, storage *storageclient.Client, arguments []string) (membershipCall, error) {
 			status, err := storageclient.CallLeader(ctx, storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.MembershipProgress, error) {
 				return api.RemoveMember(ctx, &pb.RemoveMemberRequest{}) // No member has the empty name, so this only reads.

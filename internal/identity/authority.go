@@ -28,6 +28,7 @@ const (
 
 // Authority is a cluster's certificate authority.
 type Authority struct {
+	directory   string
 	certificate tls.Certificate
 }
 
@@ -37,14 +38,17 @@ func CreateAuthority(directory string) (*Authority, error) {
 	if _, err := os.Lstat(path); err == nil {
 		return nil, apierror.New(apierror.AlreadyExists, "%q already holds a certificate authority", directory)
 	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "snapws CA", Organization: []string{strings.ToLower(rand.Text())}},
-		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
-	}
-	if err := writeKeyPair(path, template, nil, authorityValidity); err != nil {
+	if err := writeAuthority(path, strings.ToLower(rand.Text()), authorityValidity); err != nil {
 		return nil, err
 	}
 	return LoadAuthority(directory)
+}
+
+func writeAuthority(path, clusterID string, validity time.Duration) error {
+	return writeKeyPair(path, &x509.Certificate{
+		Subject: pkix.Name{CommonName: "snapws CA", Organization: []string{clusterID}},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}, nil, validity)
 }
 
 // LoadAuthority reads the CA in directory.
@@ -54,7 +58,7 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the certificate authority: %w", err)
 	}
-	return &Authority{certificate: certificate}, nil
+	return &Authority{directory: directory, certificate: certificate}, nil
 }
 
 // ClusterID returns the cluster's unique ID.
@@ -83,7 +87,7 @@ func (a *Authority) Issue(nodeDirectory string, subject Subject, validity time.D
 	if err := writeKeyPair(filepath.Join(nodeDirectory, nodeFileName), template, &a.certificate, validity); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(nodeDirectory, trustFileName), encodeCertificate(a.certificate.Leaf.Raw), 0o644)
+	return a.WriteTrust(nodeDirectory)
 }
 
 // writeKeyPair writes a new key and its certificate, which is self-signed if issuer is nil.

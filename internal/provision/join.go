@@ -11,18 +11,18 @@ import (
 // RegisterMember gives a storage node that will join the running cluster a new ID, and lists it in the
 // CA's directory in place of any node with its name or address. Issue its identity afterwards, and never bootstrap it.
 func RegisterMember(authorityDirectory string, member *pb.Member) (*Authority, error) {
-	authority, err := identity.LoadAuthority(authorityDirectory)
+	if err := validateMember(member); err != nil {
+		return nil, err
+	}
+	authority, err := LoadAuthority(authorityDirectory)
 	if err != nil {
 		return nil, err
 	}
-	membership, err := identity.ReadMembership(authorityDirectory)
-	if err != nil {
-		return nil, err
-	}
+	membership := authority.Membership
 	// The ID is random because the cluster never accepts that of a removed member again.
 	member.Id, member.Status = 1<<16+rand.Uint64N(1<<48), pb.MemberStatus_MEMBER_STATUS_JOINING
 	membership.Members = append(slices.DeleteFunc(membership.Members, func(other *pb.Member) bool {
 		return other.GetName() == member.GetName() || other.GetAddress() == member.GetAddress()
 	}), member)
-	return &Authority{Authority: authority, Membership: membership}, identity.WriteMembership(authorityDirectory, membership)
+	return authority, identity.WriteMembership(authorityDirectory, membership)
 }
