@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/bench/tree"
+)
+
+var targetTraffic = Traffic{
+	Seed: 1, WorkspaceCount: 15_000, MeanWorkspaceBytes: 500_000_000, RunsPerSecond: 111,
+	Duration: 30 * time.Minute, MeanRunTime: 140 * time.Second, Placement: PlaceLocate,
+}
+
+func TestTraceHasTheReferenceShape(t *testing.T) {
+	const shardCount = 100
+	trace := targetTraffic.buildTrace(shardCount)
+	require.Equal(t, trace, targetTraffic.buildTrace(shardCount))
+	require.InEpsilon(t, 111*1800, len(trace), 0.01)
+	getMean := func(getValue func(plan) float64) (mean float64) {
+		for _, run := range trace {
+			mean += getValue(run) / float64(len(trace))
+		}
+		return mean
+	}
+	getShare := func(isMatch func(plan) bool) float64 {
+		return getMean(func(run plan) float64 { return map[bool]float64{true: 1}[isMatch(run)] })
+	}
+	for kind, share := range map[writeKind]float64{writeNothing: 0.30, writeEdits: 0.55, writeAppend: 0.10, writeArtifact: 0.05} {
+		require.InEpsilon(t, share, getShare(func(run plan) bool { return run.kind == kind }), 0.03)
+	}
+	require.InEpsilon(t, 0.10, getShare(func(run plan) bool { return run.isSearch }), 0.03)
+	require.InEpsilon(t, 140, getMean(func(run plan) float64 { return run.runTime.Seconds() }), 0.01)
+	require.InEpsilon(t, 1500, 111*140*getShare(func(run plan) bool { return run.workspace == 0 }), 0.05, "runs open on the busiest workspace")
+
+	var totalBytes int64
+	for index := range targetTraffic.WorkspaceCount {
+		totalBytes += targetTraffic.getWorkspaceSpec(index).TotalBytes
+	}
+	require.InEpsilon(t, 500e6, totalBytes/int64(targetTraffic.WorkspaceCount), 0.05)
+	var runCounts [shardCount]int
+	for _, run := range trace {
+		runCounts[run.shardKey%shardCount]++
+	}
+	for _, count := range runCounts {
+		require.Less(t, count, 3*len(trace)/shardCount)
+	}
+}
+
+func TestModelMatchesPlainDirectory(t *testing.T) {
+	traffic := Traffic{Seed: 2, WorkspaceCount: 1, MeanWorkspaceBytes: 200_000, RunsPerSecond: 10, Duration: 30 * time.Second}
+	spec, directory := traffic.getWorkspaceSpec(0), t.TempDir()
+	require.NoError(t, tree.Generate(directory, spec))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, sharedPath), []byte(sharedHeader), 0o644))
+	m := newModel(spec)
+	for _, run := range traffic.buildTrace(1) {
+		files, _, err := (&activeRun{player: &player{}, plan: run, spec: spec}).readFiles(directory)
+		require.NoError(t, err)
+		require.Equal(t, m.getReadDigest(run, spec, m.getHead()), files.digest.Load(), "run %d", run.index)
+		require.NoError(t, run.applyWrites(spec, directoryEditor(directory)))
+		delta := m.computeDelta(run, spec, m.getHead())
+		require.Equal(t, run.kind == writeNothing, len(delta) == 0)
+		m.addGeneration(delta)
+	}
+}
+
+func TestUnsavedRunsAreInfinitelySlow(t *testing.T) {
+	record, err := ReadRecord("testdata/record-v1.json")
+	require.NoError(t, err)
+	runs, err := joinRecords([]*Record{record})
+	require.NoError(t, err)
+	require.Greater(t, len(runs), 1)
+
+	saved := newReport([]*Record{record}, runs[:1], nil)
+	require.True(t, saved.OK)
+	require.EqualValues(t, 7, saved.Overhead.P99)
+	require.EqualValues(t, 1500, saved.LongestCommitGap)
+	require.EqualValues(t, 3000, saved.StorageBytesPerRun)
+
+	report := newReport([]*Record{record}, runs, nil)
+	require.False(t, report.OK)
+	require.Equal(t, len(runs)-1, report.UnsavedCount)
+	require.True(t, math.IsInf(float64(report.Overhead.P99), 1))
+	data, err := json.Marshal(report.Overhead)
+	require.NoError(t, err)
+	require.Contains(t, string(data), `"p99_ms":null`)
+}
+
+func TestRecordsMustFitTogether(t *testing.T) {
+	record, err := ReadRecord("testdata/record-v1.json")
+	require.NoError(t, err)
+	record.Shard.Count = 2
+	_, err = joinRecords([]*Record{record})
+	require.ErrorContains(t, err, "has 2 shards")
+	_, err = joinRecords([]*Record{record, record})
+	require.ErrorContains(t, err, "recorded twice")
+
+	path := filepath.Join(t.TempDir(), "record")
+	require.NoError(t, WriteRecord(path, &Record{Version: recordVersion + 1}))
+	_, err = ReadRecord(path)
+	require.ErrorContains(t, err, "has version 2")
+}

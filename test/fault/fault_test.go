@@ -1,0 +1,44 @@
+package fault
+
+import (
+	"flag"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+var (
+	seed         = flag.Uint64("seed", 1, "seed of the faults and the workload")
+	duration     = flag.Duration("duration", 0, "inject longer faults, clock steps too, under more load and for at least this long")
+	faultCount   = flag.Int("faults", 16, "inject at least this many faults")
+	faultPattern = flag.String("only", "", "inject only the faults whose name matches this regular expression")
+)
+
+func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
+
+func selectFaults(t *testing.T, pattern string) []fault {
+	expression, err := regexp.Compile(pattern)
+	require.NoError(t, err)
+	kinds := slices.DeleteFunc(slices.Clone(faults), func(kind fault) bool { return !expression.MatchString(kind.name) })
+	require.NotEmpty(t, kinds, "no fault matches %q", pattern)
+	return kinds
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	config, maxHoldTime := suiteConfig{seed: *seed, workersPerExecutor: 3}, 1200*time.Millisecond
+	if *duration > 0 {
+		// The first build of this binary recompiles the standard library, which is too slow for the short run.
+		config.binary, config.hasClockSteps, config.workersPerExecutor, maxHoldTime = buildClockBinary(t), true, 5, 4*time.Second
+	}
+	s := startSuite(t, config)
+	s.waitForRecovery()
+	deadline := time.Now().Add(*duration)
+	s.injectFaults(selectFaults(t, *faultPattern), maxHoldTime, func() bool { return s.countFaults() >= *faultCount && time.Now().After(deadline) })
+	require.NoError(t, s.checkHistory())
+	s.checkStorage()
+}

@@ -1,0 +1,173 @@
+package fault
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
+
+	"github.com/quillfern/snapws/internal/pidfile"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+type link struct{ from, to *testcluster.Node }
+
+// network puts a TCP proxy in front of each node, and needs no privilege.
+//
+// A blocked link holds the bytes that one node sends to another, on connections opened by either, and
+// delivers them late when it heals. So a one-way partition passes messages in the other direction.
+type network struct {
+	t       testing.TB
+	mutex   sync.Mutex
+	changed *sync.Cond
+	nodes   []*testcluster.Node
+	// blockCounts and dropCounts count the active faults, which may overlap.
+	blockCounts map[link]int
+	dropCounts  map[*testcluster.Node]int
+	isClosed    bool
+	relays      sync.WaitGroup
+}
+
+// newNetwork must be called before the cluster's nodes start.
+func newNetwork(t testing.TB, cluster *testcluster.Cluster) *network {
+	n := &network{t: t, blockCounts: map[link]int{}, dropCounts: map[*testcluster.Node]int{}}
+	n.changed = sync.NewCond(&n.mutex)
+	t.Cleanup(func() {
+		n.update(func() { n.isClosed = true })
+		n.relays.Wait()
+	})
+	for _, node := range cluster.ListNodes() {
+		n.addNode(node)
+	}
+	return n
+}
+
+// addNode moves the node to its port on another loopback address, and takes over its advertised one.
+func (n *network) addNode(node *testcluster.Node) {
+	_, port, err := net.SplitHostPort(node.Address)
+	require.NoError(n.t, err)
+	backendAddress := net.JoinHostPort("127.0.0.2", port)
+	node.SetFlag("--listen", backendAddress)
+	listener, err := net.Listen("tcp", node.Address)
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { listener.Close() })
+	n.update(func() { n.nodes = append(slices.Clip(n.nodes), node) })
+	n.relays.Go(func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.relays.Go(func() { n.relayConnection(connection, node, backendAddress) })
+		}
+	})
+}
+
+func (n *network) update(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+	n.changed.Broadcast()
+}
+
+// blockLinks stops what senders send to receivers, until the returned function is called.
+func (n *network) blockLinks(senders, receivers []*testcluster.Node) (heal func()) {
+	addCounts := func(count int) {
+		for _, sender := range senders {
+			for _, receiver := range receivers {
+				if sender != receiver {
+					n.blockCounts[link{sender, receiver}] += count
+				}
+			}
+		}
+	}
+	n.update(func() { addCounts(1) })
+	return func() { n.update(func() { addCounts(-1) }) }
+}
+
+// partition separates two sets of nodes in both directions.
+func (n *network) partition(left, right []*testcluster.Node) (heal func()) {
+	healForward, healBackward := n.blockLinks(left, right), n.blockLinks(right, left)
+	return func() { healForward(); healBackward() }
+}
+
+// dropReplies makes the connections of executors to server break, now and then, just as a reply arrives.
+func (n *network) dropReplies(server *testcluster.Node) (heal func()) {
+	n.update(func() { n.dropCounts[server]++ })
+	return func() { n.update(func() { n.dropCounts[server]-- }) }
+}
+
+// waitForLink returns whether bytes may pass, once the link is not blocked.
+func (n *network) waitForLink(direction link, isReply bool) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for n.blockCounts[direction] > 0 && !n.isClosed {
+		n.changed.Wait()
+	}
+	isDropped := isReply && n.dropCounts[direction.from] > 0 && direction.to != nil && direction.to.Client != nil && rand.IntN(4) == 0
+	return !n.isClosed && !isDropped
+}
+
+func (n *network) relayConnection(front net.Conn, server *testcluster.Node, backendAddress string) {
+	defer front.Close()
+	source := n.findSource(front)
+	if !n.waitForLink(link{source, server}, false) {
+		return
+	}
+	back, err := net.Dial("tcp", backendAddress)
+	if err != nil {
+		return
+	}
+	defer back.Close()
+	var directions sync.WaitGroup
+	ended := make(chan struct{}, 2)
+	copyBytes := func(from, to net.Conn, direction link, isReply bool) {
+		defer func() { ended <- struct{}{} }()
+		for buffer := make([]byte, 64<<10); ; {
+			count, readErr := from.Read(buffer)
+			if !n.waitForLink(direction, isReply) {
+				return
+			}
+			if _, err := to.Write(buffer[:count]); errors.Join(readErr, err) != nil {
+				return
+			}
+		}
+	}
+	directions.Go(func() { copyBytes(front, back, link{source, server}, false) })
+	directions.Go(func() { copyBytes(back, front, link{server, source}, true) })
+	select {
+	case <-ended:
+	case <-n.t.Context().Done():
+	}
+	front.Close()
+	back.Close()
+	directions.Wait()
+}
+
+// findSource returns the node whose process holds the other end of connection, or nil.
+func (n *network) findSource(connection net.Conn) *testcluster.Node {
+	socket, err := netlink.SocketGet(connection.RemoteAddr(), connection.LocalAddr())
+	if err != nil {
+		return nil
+	}
+	n.mutex.Lock()
+	nodes := n.nodes
+	n.mutex.Unlock()
+	for _, node := range nodes {
+		// A node that has exited holds no socket.
+		pid, _ := pidfile.GetHolder(node.PIDFile)
+		if process, err := procfs.NewProc(pid); err == nil {
+			if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.INode)) {
+				return node
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,306 @@
+// Package fault runs a recorded workload on real processes while it injects faults, and checks the history.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/test/history"
+	"github.com/quillfern/snapws/test/testcluster"
+	"github.com/quillfern/snapws/test/workload"
+)
+
+// The workspaces. Runs append to the first, restores go to the second, and staged commits to the third.
+const (
+	hotWorkspace      = "hot"
+	restoredWorkspace = "restored"
+	bulkWorkspace     = "bulk"
+)
+
+var workspaces = []string{hotWorkspace, restoredWorkspace, bulkWorkspace}
+
+// callTimeouts includes some so short that a call is cut off at a random step.
+var callTimeouts = append(slices.Repeat([]time.Duration{10 * time.Second, 10 * time.Second, time.Second}, 8), 3*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
+
+type suiteConfig struct {
+	seed               uint64
+	binary             string
+	workersPerExecutor int
+	hasClockSteps      bool
+}
+
+// suite is one cluster under load. Only the test's goroutine injects faults.
+type suite struct {
+	suiteConfig
+	t         *testing.T
+	random    *rand.Rand
+	cluster   *testcluster.Cluster
+	network   *network
+	disks     map[*node]*disk
+	executors map[*node]*workload.Executor
+	history   *history.History
+
+	isStopping atomic.Bool
+	workers    sync.WaitGroup
+
+	// claimed holds the nodes that this round's faults act on, and targets those of the last fault.
+	claimed, targets []*node
+	backupTimes      map[*node]time.Time
+	// lossyNodes holds the storage nodes that lost data and have not been seen ready since, and nodeWithDamage.
+	lossyNodes     map[*node]bool
+	nodeWithDamage *node
+	faultCounts    map[string]int
+}
+
+// startSuite starts five storage nodes that collect and re-encode all the time, and three executors under load.
+func startSuite(t *testing.T, config suiteConfig) *suite {
+	s := &suite{
+		suiteConfig: config, t: t, random: rand.New(rand.NewPCG(config.seed, 0)), history: history.New(),
+		disks: map[*node]*disk{}, executors: map[*node]*workload.Executor{},
+		backupTimes: map[*node]time.Time{}, lossyNodes: map[*node]bool{}, faultCounts: map[string]int{},
+	}
+	s.cluster = testcluster.Init(t, testcluster.Config{
+		StorageCount: 5, ExecutorCount: 3, Binary: config.binary,
+		StorageFlags: []string{"--retention=3s", "--seal-age=2s", "--down-timeout=5s"}, ExecutorFlags: []string{"--cache-size=200MB"},
+	})
+	s.cluster.Executors[2].SetFlag("--backend", testcluster.Copy)
+	s.network = newNetwork(t, s.cluster)
+	for _, n := range s.cluster.ListNodes() {
+		s.prepareNode(n)
+	}
+	s.cluster.StartAll()
+	for _, workspace := range workspaces {
+		source := s.cluster.NewDirectory()
+		require.NoError(t, tree.Generate(filepath.Join(source, "_static"), tree.NewSpec(s.random.Uint64(), 10, 1_500_000)))
+		require.NoError(t, workload.GenerateTree(s.random, source, 40))
+		listing, err := tree.Scan(source)
+		require.NoError(t, err)
+		s.history.AddWorkspace(workspace, listing)
+		s.cluster.Create(workspace, source)
+	}
+	t.Cleanup(s.saveHistory)
+	t.Cleanup(s.stopWorkers)
+	s.startWorkers()
+	return s
+}
+
+// prepareNode gives a node that has not started its clock file and, with privilege, its own disk.
+func (s *suite) prepareNode(n *node) {
+	n.Environment = []string{clockVariable + "=" + getClockPath(n)}
+	if testcluster.HasPrivilege() {
+		s.disks[n] = attachDisk(s.t, n)
+	}
+	if n.Client != nil {
+		s.executors[n] = &workload.Executor{Name: n.Name, Client: n.Client}
+	}
+}
+
+func (s *suite) newDriver(executor *node, timeouts []time.Duration) *workload.Driver {
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	return &workload.Driver{History: s.history, Executor: s.executors[executor], Random: random, NewPath: s.cluster.NewPath, CallTimeouts: timeouts}
+}
+
+func (s *suite) startWorkers() {
+	startWorker := func(driver *workload.Driver, play func(context.Context, *workload.Driver)) {
+		s.workers.Go(func() {
+			for !s.isStopping.Load() {
+				ctx, cancel := context.WithTimeout(s.t.Context(), 2*testcluster.WaitTimeout)
+				play(ctx, driver)
+				cancel()
+			}
+		})
+	}
+	for _, executor := range s.cluster.Executors {
+		for range s.workersPerExecutor {
+			startWorker(s.newDriver(executor, callTimeouts), playRandomRun)
+		}
+		// The log attributes the commits whose executor lost its disk before it knew the result.
+		startWorker(s.newDriver(executor, []time.Duration{time.Second}), func(ctx context.Context, driver *workload.Driver) {
+			for _, workspace := range workspaces {
+				driver.ReadLog(ctx, workspace, 200)
+			}
+			time.Sleep(500 * time.Millisecond)
+		})
+	}
+}
+
+func playRandomRun(ctx context.Context, driver *workload.Driver) {
+	switch choice := driver.Random.IntN(100); {
+	case choice < 40:
+		driver.PlayEditRun(ctx, hotWorkspace)
+	case choice < 65:
+		driver.PlayAppendRun(ctx, hotWorkspace)
+	case choice < 82:
+		driver.PlayEditRun(ctx, restoredWorkspace)
+	case choice < 86:
+		driver.PlayRestore(ctx, restoredWorkspace)
+	case choice < 92:
+		driver.PlayHistoricalRun(ctx, workspaces[choice%2])
+	case choice < 95:
+		driver.PlayFork(ctx, workspaces[choice%2])
+	default:
+		driver.PlayBulkRun(ctx, bulkWorkspace)
+	}
+}
+
+func (s *suite) stopWorkers() {
+	s.isStopping.Store(true)
+	s.workers.Wait()
+}
+
+func (s *suite) saveHistory() {
+	if s.t.Failed() {
+		file, err := os.Create(filepath.Join(s.cluster.Directory, "history.jsonl"))
+		require.NoError(s.t, err)
+		require.NoError(s.t, errors.Join(s.history.WriteOperations(file), file.Close()))
+	}
+}
+
+func (s *suite) logEvent(format string, arguments ...any) {
+	s.t.Helper()
+	s.t.Logf("%8.3f %s %s", s.history.GetTime().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+func (s *suite) sleepRandomly(minimum, maximum time.Duration) {
+	time.Sleep(minimum + time.Duration(s.random.Int64N(int64(maximum-minimum))))
+}
+
+// injectFaults injects up to three overlapping faults in each round, until isDone.
+// It goes through shuffled copies of kinds, so that even a short run has most of them.
+func (s *suite) injectFaults(kinds []fault, maxHoldTime time.Duration, isDone func() bool) {
+	var queue []fault
+	for !isDone() && !s.t.Failed() && s.history.CountViolations() == 0 {
+		var heals []func()
+		for range 1 + s.random.IntN(3) {
+			if len(queue) == 0 {
+				queue = slices.Clone(kinds)
+				s.random.Shuffle(len(queue), func(left, right int) { queue[left], queue[right] = queue[right], queue[left] })
+			}
+			kind := queue[0]
+			queue, s.targets = queue[1:], nil
+			if heal := kind.inject(s); heal != nil {
+				heals = append(heals, heal)
+				s.faultCounts[kind.name]++
+				s.logEvent("%s %s", kind.name, joinNames(s.targets))
+				s.sleepRandomly(0, maxHoldTime/8)
+			}
+		}
+		if s.claimed = nil; len(heals) == 0 {
+			continue
+		}
+		s.sleepRandomly(maxHoldTime/8, maxHoldTime)
+		for _, index := range s.random.Perm(len(heals)) {
+			heals[index]()
+			s.sleepRandomly(0, maxHoldTime/16)
+		}
+		s.logEvent("healed")
+		// In the other rounds, the next faults meet nodes that are still recovering.
+		if s.random.IntN(4) != 0 {
+			s.waitForRecovery()
+		}
+	}
+}
+
+func joinNames(nodes []*node) string {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+func (s *suite) countFaults() (count int) {
+	for _, kindCount := range s.faultCounts {
+		count += kindCount
+	}
+	return count
+}
+
+// waitForRecovery detects a stall: every node must become ready, and every executor must then have a commit accepted.
+func (s *suite) waitForRecovery() {
+	start := s.history.GetTime()
+	for _, n := range s.cluster.ListNodes() {
+		testcluster.WaitUntil(s.t, n.Name+" is ready", func() bool {
+			for _, other := range s.cluster.ListNodes() {
+				other.Start() // This restarts a node that stopped on a full disk, and fails for any other.
+			}
+			return s.t.Failed() || n.CheckReady(s.t.Context()) == nil
+		})
+	}
+	maps.DeleteFunc(s.lossyNodes, func(n *node, _ bool) bool { return n != s.nodeWithDamage })
+	readyTime, seenCount := s.history.GetTime(), len(s.history.ListOperations())
+	for _, executor := range s.cluster.Executors {
+		testcluster.WaitUntil(s.t, executor.Name+" commits", func() bool {
+			return s.t.Failed() || s.history.CountViolations() > 0 || slices.ContainsFunc(s.history.ListOperations()[seenCount:], func(o *history.Operation) bool {
+				return o.Executor == executor.Name && o.Kind == history.Commit && o.Outcome == history.Succeeded && o.Calls[0].Start > start && len(o.Edits) > 0
+			})
+		})
+	}
+	s.logEvent("ready after %.1f s, committing after %.1f s", (readyTime - start).Seconds(), (s.history.GetTime() - start).Seconds())
+}
+
+// checkHistory stops the load, reads each workspace from storage alone, and returns the violations.
+func (s *suite) checkHistory() error {
+	s.waitForRecovery()
+	s.stopWorkers()
+	s.logEvent("%d faults: %v", s.countFaults(), s.faultCounts)
+	s.logEvent("operations: %v", s.history.CountOutcomes())
+	if s.t.Failed() || s.history.CountViolations() > 0 {
+		return s.history.Check()
+	}
+	for _, executor := range s.cluster.Executors {
+		s.removeOrphanedMounts(executor)
+		executor.Wipe()
+	}
+	s.cluster.StartAll()
+	driver := s.newDriver(s.cluster.Executors[0], []time.Duration{testcluster.WaitTimeout})
+	for _, workspace := range workspaces {
+		driver.ReadLog(s.t.Context(), workspace, 0)
+		if session := driver.OpenSession(s.t.Context(), workspace, client.MountOptions{}); assert.NotNil(s.t, session, "final mount of %q", workspace) {
+			session.Close(s.t.Context())
+		}
+	}
+	return s.history.Check()
+}
+
+// removeOrphanedMounts removes the mounts that an old disk brought back, or whose reply was lost.
+func (s *suite) removeOrphanedMounts(executor *node) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	mounts, err := executor.Client.ListMounts(ctx)
+	require.NoError(s.t, err)
+	for _, mount := range mounts {
+		assert.NoError(s.t, workload.RemoveMount(ctx, executor.Client, mount.Path), "%+v", mount)
+	}
+}
+
+// checkStorage collects, and waits until verify finds every retained generation intact and fully redundant.
+func (s *suite) checkStorage() {
+	executor := s.cluster.Executors[0].Client
+	_, err := executor.Collect(s.t.Context(), "")
+	require.NoError(s.t, err)
+	testcluster.WaitUntil(s.t, "verify is clean", func() bool {
+		problems, err := executor.Verify(s.t.Context(), "")
+		s.logEvent("verify: %d problems %q, error %v", len(problems), problems[:min(len(problems), 3)], err)
+		if err != nil || len(problems) > 0 {
+			time.Sleep(2 * time.Second)
+		}
+		return err == nil && len(problems) == 0
+	})
+}
