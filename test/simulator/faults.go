@@ -18,6 +18,7 @@ func (r *Runner) RunSchedule(seed uint64, nodeCount int) error {
 			n.saveBackup()
 			n.boot()
 		}
+		s.createWorkspace()
 		s.startClients(3)
 		meanGap := drawElement(s, 60*time.Millisecond, 120*time.Millisecond, 300*time.Millisecond)
 		for end := drawElement(s, 12*meanGap, 25*meanGap); s.now < end; {
@@ -99,7 +100,7 @@ func (i *injector) drawOutage() time.Duration {
 func (s *simulation) reportDisconnect(n *node) {
 	for _, other := range s.nodes {
 		if p := other.process; p != nil && other != n {
-			p.runAfter(s.network.latency, func() { p.core.SuspectMember(n.id) })
+			p.runAfter(2*s.network.latency, func() { p.core.SuspectMember(n.id) }) // after their last data
 		}
 	}
 }

@@ -38,7 +38,7 @@ func runScript(t *testing.T, script func(s *simulation, a, b, c, d, e *node)) {
 func (s *simulation) startCluster() {
 	s.allowCampaignOf(s.nodes[0])
 	bootNodes(s.nodes...)
-	s.createWorkspace(func() {})
+	s.createWorkspace()
 	s.checkConvergence()
 	s.runFor(exchangeTime)
 	s.network.filter = nil
@@ -260,5 +260,60 @@ func TestOverrideAfterLostMajority(t *testing.T) {
 		bootNodes(a, b, c)
 		s.runFor(electionTime)
 		s.expect(a.process.status.IsRemoved && b.process.status.IsRemoved && c.process.status.IsRemoved, "the lost members stay out")
+	})
+}
+
+// proposePromotion adds a learner, lets it catch up, and proposes its promotion once only the
+// members of group can reach each other.
+func (s *simulation) proposePromotion(leader *node, group ...*node) *node {
+	learner := s.startJoiningNode()
+	propose := func(kind pb.MembershipChangeKind) {
+		leader.process.run(func() {
+			_, err := leader.process.core.ProposeChange(&pb.MembershipChange{Kind: kind, Member: learner.member})
+			s.checkError(err)
+		})
+	}
+	propose(add)
+	s.runFor(electionTime)
+	s.partition(append(group, leader, learner))
+	propose(promote)
+	return learner
+}
+
+// restartAllWithWiped restarts every node at once, wiped with an empty disk.
+func (s *simulation) restartAllWithWiped(wiped *node) {
+	crashNodes(s.nodes...)
+	wiped.restoreBackup(backup{identity: wiped.identity})
+	bootNodes(s.nodes...)
+}
+
+// A learner whose promotion is uncommitted has the longest log. It cannot campaign, so its position
+// must not become the fence.
+func TestLearnerWithTheLongestLog(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, _, _, _ *node) {
+		learner := s.proposePromotion(a, b)
+		s.runFor(20 * time.Millisecond)
+		s.partition([]*node{a, learner})
+		a.proposeOnce()
+		s.restartAllWithWiped(a)
+	})
+}
+
+// The longest log is that of a voter that has not heard that its promotion is committed.
+func TestPromotedMemberWithTheLongestLog(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, _, _ *node) {
+		promoted := s.proposePromotion(a, b, c)
+		commitIndex := s.history.getCommitIndex()
+		s.network.filter = func(m replica.Message) bool {
+			if m.To == promoted.id && m.Raft.GetCommit() > commitIndex {
+				m.Raft.Commit = &commitIndex // as if the entries had been sent before the commit
+			}
+			return true
+		}
+		s.runFor(20 * time.Millisecond)
+		s.partition([]*node{a, promoted})
+		a.proposeOnce()
+		s.expect(s.history.getCommitIndex() == commitIndex+1, "the promotion is committed")
+		s.restartAllWithWiped(a)
 	})
 }

@@ -103,12 +103,9 @@ func (s *simulation) submit(r *request) {
 	s.schedule(delay+s.drawDuration(delay), func() { s.submit(r) })
 }
 
-func (s *simulation) createWorkspace(onResult func()) {
+func (s *simulation) createWorkspace() {
 	create := &pb.CreateWorkspace{Name: workspaceName, WorkspaceId: s.workload.workspaceID, Payload: &pb.Payload{Delta: &pb.Delta{}}}
-	s.submit(s.newRequest(&pb.Command{Operation: &pb.Command_CreateWorkspace{CreateWorkspace: create}}, func(uint64) {
-		s.workload.isCreated = true
-		onResult()
-	}))
+	s.submit(s.newRequest(&pb.Command{Operation: &pb.Command_CreateWorkspace{CreateWorkspace: create}}, func(uint64) { s.workload.isCreated = true }))
 }
 
 // startRun mounts the workspace and, a little later, commits a change of one path.
@@ -146,11 +143,9 @@ func (s *simulation) startClients(clientCount int) {
 		}
 	}
 	runReader()
-	s.createWorkspace(func() {
-		for range clientCount {
-			runClient()
-		}
-	})
+	for range clientCount {
+		runClient()
+	}
 }
 
 // advanceModel decides the outcome of a newly committed entry. A repeat changes nothing (I5).

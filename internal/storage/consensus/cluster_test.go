@@ -101,7 +101,7 @@ func (c *testCluster) createMember() *testMember {
 	m.member = &pb.Member{Id: id, Name: fmt.Sprint("storage-", id), Zone: fmt.Sprint("zone-", id%3), Address: server.Listener.Addr().(*net.TCPAddr).String()}
 	m.config = Config{
 		NodeID: id, DataDirectory: filepath.Join(directory, "data"), IdentityDirectory: filepath.Join(directory, "identity"),
-		InitialMembership: c.membership, Client: server.Client(),
+		InitialMembership: c.membership, Client: server.Client(), StateMachine: &journalMachine{},
 	}
 	if c.configure != nil {
 		c.configure(&m.config)
@@ -116,7 +116,6 @@ func (c *testCluster) createMember() *testMember {
 
 func (c *testCluster) start(members ...*testMember) {
 	for _, m := range members {
-		m.config.StateMachine = &journalMachine{}
 		node, err := Open(m.config)
 		require.NoError(c.t, err)
 		m.node.Store(node)

@@ -22,6 +22,7 @@ const (
 	electionTicks = 16
 	// Followers campaign staggerTicks apart, in member order, so that they rarely split the vote.
 	staggerTicks = 2
+	yieldTicks   = 6
 	retryTicks   = 8
 	maxBackoff   = 4
 	// A leader change counts as in progress for at most changeTicks.
@@ -40,6 +41,9 @@ type election struct {
 	termStartIndex  uint64 // a leader's first entry
 	changeEndTick   uint64
 	isHandingOver   bool
+	isCampaigning   bool
+	hasYielded      bool   // to another candidate, since the last term or leader
+	resignedTerm    uint64 // its leader has stepped down
 }
 
 func (r *Replica) tickElection() {
@@ -58,7 +62,7 @@ func (r *Replica) tickElection() {
 	}
 	if e.silentTicks >= e.campaignTicks {
 		r.scheduleRetry(retryTicks / 2)
-		if r.canCampaign() {
+		if e.isCampaigning = r.canCampaign(); e.isCampaigning {
 			_ = r.raft.Campaign()
 		}
 	}
@@ -90,14 +94,32 @@ func (r *Replica) observeMessage(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case message.GetTerm() < r.log.term:
 	case kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat:
-		r.election.leaderlessTerms = 0
+		r.election.leaderlessTerms, r.election.isCampaigning, r.election.hasYielded = 0, false, false
 		r.scheduleCampaign(electionTicks)
+	case kind == raftpb.MsgPreVote:
+		r.yieldToCandidate(message)
 	case (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp) && message.GetTerm() == r.log.term:
 		sender.heardTick, sender.isRejoining = r.tick, false
 	}
 }
 
+// yieldToCandidate postpones or withdraws this member's campaign, so that two pre-votes in flight do
+// not split the vote. It yields only once, since the candidate may be unable to win.
+func (r *Replica) yieldToCandidate(request *raftpb.Message) {
+	r.drainRaft()
+	e, order := &r.election, ComparePositions(getCandidatePosition(request), r.log.last)
+	if r.leaderID == 0 && !e.hasYielded && (order > 0 || order == 0 && (!e.isCampaigning || request.GetFrom() < r.id)) {
+		e.isCampaigning, e.hasYielded = false, true
+		e.campaignTicks = max(e.campaignTicks, e.silentTicks+yieldTicks+r.random.IntN(yieldTicks))
+	}
+}
+
+func getCandidatePosition(request *raftpb.Message) *pb.LogPosition {
+	return &pb.LogPosition{Term: request.GetLogTerm(), Index: request.GetIndex()}
+}
+
 func (r *Replica) observeNewTerm() {
+	r.election.isCampaigning, r.election.hasYielded = false, false
 	r.election.leaderlessTerms++
 	r.scheduleRetry(retryTicks)
 }

@@ -177,6 +177,7 @@ func (r *Replica) Step(message Message) {
 		r.proposeRejoin(message.From, message.FromBoot, kind.RejoinPreviousBootId)
 	case *pb.ConsensusControl_ResignedTerm:
 		if kind.ResignedTerm == r.log.term {
+			r.election.resignedTerm = kind.ResignedTerm
 			r.SuspectMember(message.From)
 		}
 	}
@@ -192,9 +193,13 @@ func (r *Replica) stepRaft(message *raftpb.Message) {
 		r.sendReport(from, 0) // tells the sender that it is no longer a member
 		return
 	}
+	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() == r.election.resignedTerm {
+		return // the resignation overtook it
+	}
 	r.observeMessage(message)
 	switch {
-	case isVoteRequest && !r.isPastFence(&pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}):
+	case isVoteRequest && !r.isPastFence(getCandidatePosition(message)):
+	case kind == raftpb.MsgPreVoteResp && !message.GetReject() && !r.election.isCampaigning:
 	case kind == raftpb.MsgTimeoutNow && !r.canCampaign():
 	case kind == raftpb.MsgApp && r.log.unsyncedBytes > r.limits.UnsyncedBytes:
 	case kind == raftpb.MsgReadIndex && !r.canConfirmReads():

@@ -148,11 +148,7 @@ func (s *Store) DiscardDownload() error {
 	if err := s.fs.RemoveAll(s.fs.PathJoin(s.directory, "download")); err != nil {
 		return err
 	}
-	directory, err := s.fs.OpenDir(s.directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return syncDirectory(s.fs, s.directory)
 }
 
 // InstallDownload durably replaces the state by the complete download. Open views keep the old state.

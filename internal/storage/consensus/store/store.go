@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -59,9 +61,9 @@ func Open(options Options) (*Store, error) {
 	if _, statErr := fs.Stat(fs.PathJoin(s.directory, corruptionMarkerName)); statErr != nil {
 		err = s.openDatabases(options)
 	}
-	if pebble.IsCorruptionError(err) {
+	if isDamage(err) {
 		quarantine := fs.PathJoin(options.Directory, quarantineName)
-		slog.Error("the Raft databases are corrupt; moving them aside to recover from the other members", "directory", quarantine, "error", err)
+		slog.Error("the Raft databases are corrupt; moving them aside to recover from the other members", "directory", quarantine, "error", err.Error())
 		if err = errors.Join(fs.RemoveAll(quarantine), fs.Rename(s.directory, quarantine)); err == nil {
 			err = s.openDatabases(options)
 		}
@@ -70,6 +72,32 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open the Raft databases in %q: %w", s.directory, err)
 	}
 	return s, nil
+}
+
+// isDamage adds missing and truncated files, which Pebble does not report as corruption.
+func isDamage(err error) bool {
+	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"))
+}
+
+// orderedFS syncs a directory before Pebble creates a marker in it. Pebble does not, so a power loss
+// could keep a marker and lose the manifest that it names.
+type orderedFS struct{ vfs.FS }
+
+func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
+		if err := syncDirectory(fs, fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (s *Store) openDatabases(options Options) (err error) {
@@ -103,7 +131,7 @@ func (s *Store) openDatabases(options Options) (err error) {
 
 func (s *Store) newPebbleOptions(options Options) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS: s.fs, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
+		FS: orderedFS{s.fs}, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
 		MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100, MaxOpenFiles: 4096,
 		EventListener: &pebble.EventListener{
 			BackgroundError: options.OnFailure,
