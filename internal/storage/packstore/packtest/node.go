@@ -70,17 +70,24 @@ type Node struct {
 
 // AddNode starts a node and adds it to the membership.
 func (c *Cluster) AddNode(status pb.MemberStatus) *Node {
+	node, member := c.StartNode()
+	member.Status, member.BootId = status, 1
+	c.EditMembership(func(membership *pb.Membership) { membership.Members = append(membership.Members, member) })
+	return node
+}
+
+// StartNode starts a node that is not a member yet.
+func (c *Cluster) StartNode() (*Node, *pb.Member) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	number := len(c.Nodes)
-	member := &pb.Member{Id: uint64(number + 1), Name: fmt.Sprint("storage-", number), Zone: string(rune('a' + number%3)), Address: listener.Addr().String(), Status: status}
-	c.EditMembership(func(membership *pb.Membership) { membership.Members = append(membership.Members, member) })
+	member := &pb.Member{Id: uint64(number + 1), Name: fmt.Sprint("storage-", number), Zone: string(rune('a' + number%3)), Address: listener.Addr().String()}
 	self := c.issueIdentity(identity.Subject{Name: member.Name, Role: identity.Storage, Zone: member.Zone})
 	node := &Node{Cluster: c, ID: member.Id, Client: packclient.New(transport.NewClient(self, identity.Storage), c, member.Zone)}
 	node.Boot(NewDisk())
 	c.Nodes = append(c.Nodes, node)
 	c.RunUntilCleanup(func(ctx context.Context) error { return transport.Serve(ctx, listener, self, node) })
-	return node
+	return node, member
 }
 
 // RunUntilCleanup runs a loop for the rest of the test.
@@ -92,7 +99,9 @@ func (c *Cluster) RunUntilCleanup(run func(context.Context) error) {
 
 // Boot restarts the node on disk, with a new boot ID.
 func (n *Node) Boot(disk *Disk) {
-	n.EditMembership(func(membership *pb.Membership) { redundancy.FindMember(membership, n.ID).BootId++ })
+	if n.GetMember() != nil {
+		n.EditMembership(func(membership *pb.Membership) { redundancy.FindMember(membership, n.ID).BootId++ })
+	}
 	config := n.config
 	config.Directory, config.NodeID, config.Replica, config.Client = packDirectory, n.ID, n, n.Client
 	if config.FS == nil {
