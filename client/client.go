@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/socketpath"
@@ -156,9 +157,13 @@ func (c *Client) pollProgress(ctx context.Context, requestID string, report func
 }
 
 // call runs one RPC. lostReplyCode classifies a transport failure after the request was sent.
-func call[Request, Response any](ctx context.Context, c *Client, lostReplyCode Code,
+func call[Request proto.Message, Response any](ctx context.Context, c *Client, lostReplyCode Code,
 	method func(context.Context, Request) (Response, error), request Request,
 ) (Response, error) {
+	// Connect would send an empty request after its own encoding had failed.
+	if _, err := proto.Marshal(request); err != nil {
+		return *new(Response), newError(ErrInvalidArgument, "names, labels and messages must be UTF-8: %w", err)
+	}
 	state := &exchange{requestID: rand.Text(), initialCounts: map[*countingConnection]int64{}}
 	if report, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
 		pollContext, cancel := context.WithCancel(ctx)
@@ -175,11 +180,11 @@ func call[Request, Response any](ctx context.Context, c *Client, lostReplyCode C
 	return response, nil
 }
 
-func query[Request, Response any](ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func query[Request proto.Message, Response any](ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
 	return call(ctx, c, ErrUnavailable, method, request)
 }
 
-func mutate[Request, Response any](ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func mutate[Request proto.Message, Response any](ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
 	return call(ctx, c, ErrOutcomeUnknown, method, request)
 }
 
@@ -194,9 +199,6 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 	switch {
 	case !sent && errors.Is(err, os.ErrPermission):
 		return newError(ErrPermissionDenied, "connect to executor %q: %w", c.socketPath, err)
-	case !sent && code == connect.CodeInternal:
-		// Only encoding fails like this, on a string that is not UTF-8.
-		return newError(ErrInvalidArgument, "names, labels and messages must be UTF-8: %w", err)
 	case !sent:
 		return newError(ErrUnavailable, "executor %q is unreachable: %w", c.socketPath, err)
 	case code == connect.CodeUnimplemented:

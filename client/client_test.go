@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/socketpath"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// fakeExecutor records the mounts that exist, and answers each commit with the next of commitErrors.
+type fakeExecutor struct {
+	pbconnect.UnimplementedExecutorServiceHandler
+	onList       func(context.Context) error
+	mountErrors  []error
+	commitErrors []error
+	// hasChanges holds each mount by path.
+	hasChanges map[string]bool
+	commits    []*pb.CommitRequest
+}
+
+func takeFirst(queue *[]error) error {
+	if len(*queue) == 0 {
+		return nil
+	}
+	first := (*queue)[0]
+	*queue = (*queue)[1:]
+	return first
+}
+
+func (f *fakeExecutor) ListMounts(ctx context.Context, _ *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
+	return &pb.ListMountsResponse{}, f.onList(ctx)
+}
+
+func (f *fakeExecutor) GetProgress(context.Context, *pb.GetProgressRequest) (*pb.Progress, error) {
+	return &pb.Progress{Phase: "upload", DoneBytes: 1, TotalBytes: 2}, nil
+}
+
+func (f *fakeExecutor) Delete(context.Context, *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
+	panic(http.ErrAbortHandler)
+}
+
+func (f *fakeExecutor) Mount(_ context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
+	if err := takeFirst(&f.mountErrors); err != nil {
+		return nil, err
+	}
+	f.hasChanges[string(request.GetDirectory())] = true
+	return &pb.MountInfo{Directory: request.GetDirectory(), Generation: 1}, nil
+}
+
+func (f *fakeExecutor) Commit(_ context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	f.commits = append(f.commits, request)
+	err := takeFirst(&f.commitErrors)
+	f.hasChanges[string(request.GetDirectory())] = err != nil
+	return &pb.CommitResponse{Generation: 2, Changed: true, Attempts: 1}, err
+}
+
+func (f *fakeExecutor) Unmount(_ context.Context, request *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	if f.hasChanges[string(request.GetDirectory())] && !request.GetDiscard() {
+		return nil, apierror.New(apierror.UncommittedChanges, "the mount has changes")
+	}
+	delete(f.hasChanges, string(request.GetDirectory()))
+	return &pb.UnmountResponse{}, nil
+}
+
+// startExecutor serves on a path that is too long for sockaddr_un.
+func startExecutor(t *testing.T, executor *fakeExecutor) (*Client, *http.Server) {
+	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	path, release, err := socketpath.Shorten(filepath.Join(directory, "socket"))
+	require.NoError(t, err)
+	t.Cleanup(release)
+	listener, err := net.Listen("unix", path)
+	require.NoError(t, err)
+	_, handler := pbconnect.NewExecutorServiceHandler(executor, apierror.WithInterceptor())
+	server := &http.Server{Handler: handler}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Close() })
+	return New(filepath.Join(directory, "socket")), server
+}
+
+func TestLostReplyIsOutcomeUnknownOnlyForSentMutation(t *testing.T) {
+	executor := &fakeExecutor{onList: func(context.Context) error { panic(http.ErrAbortHandler) }, hasChanges: map[string]bool{}}
+	client, server := startExecutor(t, executor)
+	_, err := client.Delete(t.Context(), "ws")
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	_, err = client.ListMounts(t.Context())
+	require.ErrorIs(t, err, ErrUnavailable)
+
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err = client.Delete(cancelled, "ws")
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = client.Delete(t.Context(), "\xff")
+	require.ErrorIs(t, err, ErrInvalidArgument)
+
+	// The pooled connection is dead, so the write fails.
+	require.NoError(t, client.Unmount(t.Context(), "/mount", UnmountOptions{}))
+	require.NoError(t, server.Close())
+	_, err = client.Delete(t.Context(), "ws")
+	require.Equal(t, ErrUnavailable, GetCode(err))
+}
+
+func TestExecutorDeadlinePrecedesCallers(t *testing.T) {
+	deadlines := make(chan time.Time, 1)
+	client, _ := startExecutor(t, &fakeExecutor{onList: func(ctx context.Context) error {
+		deadline, _ := ctx.Deadline()
+		deadlines <- deadline
+		return nil
+	}})
+	deadline := time.Now().Add(time.Hour)
+	ctx, cancel := context.WithDeadline(t.Context(), deadline)
+	defer cancel()
+	_, err := client.ListMounts(ctx)
+	require.NoError(t, err)
+	require.WithinRange(t, <-deadlines, deadline.Add(-time.Minute), deadline.Add(-time.Millisecond))
+}
+
+func TestSlowCallReportsProgress(t *testing.T) {
+	reported, finish := context.WithCancel(t.Context())
+	client, _ := startExecutor(t, &fakeExecutor{onList: func(context.Context) error { <-reported.Done(); return nil }})
+	var progress Progress
+	_, err := client.ListMounts(WithProgress(t.Context(), func(report Progress) { progress = report; finish() }))
+	require.NoError(t, err)
+	require.Equal(t, Progress{"upload", 1, 2}, progress)
+}
+
+func TestRunKeepsExactlyTheNewestUnsavedWork(t *testing.T) {
+	conflict := &apierror.Error{Code: apierror.Conflict, Message: "refused", Conflicts: []*pb.Conflict{{Path: []byte("file")}}}
+	unavailable, unknown := apierror.New(apierror.Unavailable, "no quorum"), apierror.New(apierror.OutcomeUnknown, "no reply")
+	for name, test := range map[string]struct {
+		mountErrors, commitErrors []error
+		workErr                   error
+		expectedCode              Code
+		// keptExecution counts from 1. 0 means that no mount remains.
+		expectedExecutions, keptExecution int
+	}{
+		"saved":                  {expectedExecutions: 1},
+		"saved by the rerun":     {commitErrors: []error{conflict}, expectedExecutions: 2},
+		"retries exhausted":      {commitErrors: []error{conflict, conflict}, expectedCode: ErrConflict, expectedExecutions: 2, keptExecution: 2},
+		"rerun cannot mount":     {mountErrors: []error{nil, unavailable}, commitErrors: []error{conflict}, expectedCode: ErrUnavailable, expectedExecutions: 1, keptExecution: 1},
+		"commit is pending":      {commitErrors: []error{conflict, unknown}, expectedCode: ErrOutcomeUnknown, expectedExecutions: 2, keptExecution: 2},
+		"mount reply is lost":    {mountErrors: []error{unknown}, expectedCode: ErrUnavailable},
+		"work fails":             {workErr: errors.New("failed"), expectedCode: ErrInternal, expectedExecutions: 1, keptExecution: 1},
+		"work's call is refused": {workErr: &Error{Code: ErrConflict}, expectedCode: ErrConflict, expectedExecutions: 1, keptExecution: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			executor := &fakeExecutor{mountErrors: test.mountErrors, commitErrors: test.commitErrors, hasChanges: map[string]bool{}}
+			client, _ := startExecutor(t, executor)
+			paths := []string{""}
+			result, err := client.Run(t.Context(), "ws", RunOptions{Retries: 1}, func(_ context.Context, mount Mount) error {
+				paths = append(paths, mount.Path)
+				return test.workErr
+			})
+			require.Equal(t, test.expectedCode, GetCode(err))
+			require.Equal(t, test.expectedExecutions, result.Executions)
+			require.Equal(t, paths[test.keptExecution], result.KeptPath)
+			require.Len(t, executor.hasChanges, min(test.keptExecution, 1))
+			for index, commit := range executor.commits {
+				require.Equal(t, index == 0, commit.GetProvisional())
+			}
+		})
+	}
+}

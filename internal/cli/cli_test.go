@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+func TestExitCodes(t *testing.T) {
+	for exitCode, codes := range map[int]string{
+		1:  "not_found already_exists invalid_argument limit_exceeded permission_denied uncommitted_changes base_expired command_failed internal",
+		2:  "usage",
+		3:  "conflict",
+		75: "unavailable busy no_space",
+		76: "outcome_unknown",
+	} {
+		for code := range strings.FieldsSeq(codes) {
+			report := newErrorReport(&partialFailure{error: &client.Error{Code: client.Code(code)}})
+			require.Equal(t, exitCode, getExitCode(report.Code), code)
+			require.Equal(t, exitCode >= 75, report.Retryable, code)
+		}
+	}
+}
+
+func TestEveryCommandHasExampleAndManualEntry(t *testing.T) {
+	manual, err := os.ReadFile("../../docs/cli.md")
+	require.NoError(t, err)
+	var check func(*cobra.Command)
+	check = func(command *cobra.Command) {
+		for _, child := range command.Commands() {
+			check(child)
+		}
+		if !command.HasSubCommands() && !command.Hidden {
+			require.Contains(t, command.Example, command.CommandPath())
+			require.True(t, strings.Contains(string(manual), "`"+strings.TrimPrefix(command.CommandPath(), "snapws ")), "docs/cli.md lacks %s", command.CommandPath())
+		}
+	}
+	check(new(app).newRootCommand())
+}
+
+func FuzzOutputIsInert(f *testing.F) {
+	for _, seed := range []string{"plain é", "\x1b[2J\n\t\x7f", "\u009b\u202e\U000e0001", "\xff\xc2", "\ufffd", `"\x1b"`, " "} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, path string) {
+		encoded, err := encodeJSON(client.Change{Path: path})
+		require.NoError(t, err)
+		for _, output := range []string{escapeText(path), formatPath(path), strings.TrimSuffix(string(encoded), "\n")} {
+			require.True(t, utf8.ValidString(output))
+			require.False(t, strings.ContainsFunc(output, func(character rune) bool { return !strconv.IsGraphic(character) }), "%q", output)
+		}
+		if formatted := formatPath(path); formatted != path {
+			unquoted, err := strconv.Unquote(formatted)
+			require.NoError(t, err)
+			require.Equal(t, path, unquoted)
+		}
+		var decoded struct {
+			Path       string
+			PathBase64 []byte `json:"path_base64"`
+		}
+		require.NoError(t, json.Unmarshal(encoded, &decoded))
+		if !utf8.ValidString(path) {
+			decoded.Path = string(decoded.PathBase64)
+		}
+		require.Equal(t, path, decoded.Path)
+	})
+}
+
+func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
+	applyFile := func(flags *pflag.FlagSet, content string) error {
+		path := filepath.Join(t.TempDir(), "node.toml")
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		return applyConfigFile(flags, path)
+	}
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	first, second, third := flags.String("first", "", ""), flags.String("second-name", "", ""), flags.Int("third", 0, "")
+	for _, content := range []string{"fourth = 1", "third = 'text'", "first = [1]", "first ="} {
+		require.True(t, apierror.HasCode(applyFile(flags, content), apierror.Usage), content)
+	}
+	t.Setenv("SNAPWS_FIRST", "environment")
+	t.Setenv("SNAPWS_SECOND_NAME", "environment")
+	require.NoError(t, flags.Parse([]string{"--first", "flag"}))
+	require.NoError(t, applyEnvironment(flags))
+	require.NoError(t, applyFile(flags, "first = 'file'\nsecond-name = 'file'\nthird = 3"))
+	require.Equal(t, []any{"flag", "environment", 3}, []any{*first, *second, *third})
+}
