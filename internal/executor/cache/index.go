@@ -130,8 +130,18 @@ func (w *Workspace) loadSegments() error {
 	})
 	for _, segment := range segments {
 		current := makeStamp(os.Lstat(segment.path))
+		if current == (stamp{}) {
+			continue
+		}
 		if current.inode != segment.stamp.inode {
-			continue // Deleted or replaced. A surviving mount still reads the original, which is now out of reach.
+			// A copy is usable once it is hashed. It is another segment than the one that a surviving mount reads.
+			oldPath := segment.path
+			segment.id = id.New[SegmentID]()
+			segment.path, segment.loggedCount, segment.dirty = getSegmentPath(w.directory, segment.id), 0, true
+			if err := os.Rename(oldPath, segment.path); err != nil {
+				return err
+			}
+			w.cache.notifyRetired(oldPath)
 		}
 		var err error
 		if segment.file, err = os.OpenFile(segment.path, os.O_RDWR, 0); err != nil {

@@ -1,0 +1,135 @@
+package tracker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+var workspaceID = id.Workspace{1}.Bytes()
+
+// fixture calls a Tracker as executors whose zone is the first letter of their name.
+type fixture struct {
+	*testing.T
+	tracker  *Tracker
+	now      time.Time
+	sequence uint64
+}
+
+func newFixture(t *testing.T) *fixture { return &fixture{T: t, tracker: New(), now: time.Unix(1, 0)} }
+
+func (f *fixture) newCaller(name string) (identity.Subject, *pb.TrackerCaller) {
+	f.sequence++
+	return identity.Subject{Name: name, Zone: name[:1]}, &pb.TrackerCaller{Session: 1, Sequence: f.sequence, Address: name + ":1"}
+}
+
+func (f *fixture) announce(name string, request *pb.AnnounceRequest) *pb.AnnounceResponse {
+	subject, caller := f.newCaller(name)
+	if request.Caller == nil {
+		request.Caller = caller
+	}
+	response, err := f.tracker.announce(subject, request, f.now)
+	require.NoError(f, err)
+	return response
+}
+
+func (f *fixture) hold(name string, generation uint64) {
+	f.announce(name, &pb.AnnounceRequest{Full: true, Holdings: []*pb.Holding{{WorkspaceId: workspaceID, Generation: generation, Complete: true}}})
+}
+
+func (f *fixture) findSource(name string, generation, rank uint64, request *pb.FindSourceRequest) *pb.FindSourceResponse {
+	var subject identity.Subject
+	subject, request.Caller = f.newCaller(name)
+	request.Transfer = &pb.PeerTransfer{WorkspaceId: workspaceID, Generation: generation, Rank: rank}
+	response, err := f.tracker.findSource(subject, request, f.now)
+	require.NoError(f, err)
+	return response
+}
+
+func (f *fixture) start(name string, generation uint64) *pb.FindSourceResponse {
+	return f.findSource(name, generation, 0, &pb.FindSourceRequest{})
+}
+
+func (f *fixture) listHolders() (names []string) {
+	response, err := f.tracker.listHolders(&pb.ListHoldersRequest{WorkspaceId: workspaceID}, f.now)
+	require.NoError(f, err)
+	for _, holder := range response.GetHolders() {
+		names = append(names, holder.GetName())
+	}
+	return names
+}
+
+func TestColdZonesFormOneChainEach(t *testing.T) {
+	f := newFixture(t)
+	for index := range 50 {
+		for _, zone := range "abc" {
+			response := f.start(fmt.Sprintf("%c%d", zone, index), 7)
+			if index == 0 {
+				require.Nil(t, response.GetSource())
+				continue
+			}
+			require.Equal(t, fmt.Sprintf("%c%d", zone, index-1), response.GetSource().GetName())
+			require.Equal(t, fmt.Sprintf("%c%d", zone, (index-1)/manifestFanOut), response.GetManifestSource().GetName())
+		}
+	}
+}
+
+func TestChainClosesOverAFailedPeer(t *testing.T) {
+	f := newFixture(t)
+	var ranks []uint64
+	for index := range 8 {
+		ranks = append(ranks, f.start(fmt.Sprint("a", index), 1).GetRank())
+	}
+	// a7 serves nobody either, but waits for a4.
+	response := f.findSource("a4", 1, ranks[4], &pb.FindSourceRequest{Excluded: []string{"a3"}, Failed: "a3"})
+	require.Equal(t, "a2", response.GetSource().GetName())
+	require.Equal(t, ranks[4], response.GetRank())
+	require.Nil(t, f.findSource("a1", 1, ranks[1], &pb.FindSourceRequest{Excluded: []string{"a0"}, Failed: "a0"}).GetSource())
+}
+
+func TestHoldersAreUsedByLoadAndDistance(t *testing.T) {
+	f := newFixture(t)
+	f.hold("a-old", 3)
+	f.hold("a-near", 9)
+	f.hold("b-exact", 10)
+	require.Nil(t, f.findSource("a-stale", 10, 0, &pb.FindSourceRequest{CachedGeneration: 9}).GetSource())
+	f.announce("a-stale", &pb.AnnounceRequest{})
+	require.Equal(t, "a-near", f.start("a1", 10).GetSource().GetName())
+	require.Equal(t, "a1", f.start("a2", 10).GetSource().GetName())
+	f.hold("a-exact", 10)
+	require.Equal(t, "a-exact", f.start("a3", 10).GetSource().GetName())
+}
+
+func TestLateAnnouncementKeepsANewerTransfer(t *testing.T) {
+	f := newFixture(t)
+	_, late := f.newCaller("a1")
+	f.start("a1", 1)
+	f.announce("a1", &pb.AnnounceRequest{Caller: late})
+	require.Equal(t, []string{"a1"}, f.listHolders())
+	f.announce("a1", &pb.AnnounceRequest{})
+	require.Empty(t, f.listHolders())
+}
+
+func TestStateIsSoft(t *testing.T) {
+	f := newFixture(t)
+	require.True(t, f.announce("a1", &pb.AnnounceRequest{}).GetNeedsFull())
+	f.hold("a1", 1)
+	f.hold("a2", 1)
+	require.False(t, f.announce("a1", &pb.AnnounceRequest{}).GetNeedsFull())
+	require.True(t, f.announce("a2", &pb.AnnounceRequest{Caller: &pb.TrackerCaller{Session: 2}}).GetNeedsFull())
+	require.Equal(t, []string{"a1"}, f.listHolders())
+
+	f.start("b1", 1)
+	f.now = f.now.Add(transferTimeout + time.Second)
+	require.Nil(t, f.start("b2", 1).GetSource())
+	f.now = f.now.Add(2 * executorTimeout)
+	f.announce("c1", &pb.AnnounceRequest{})
+	require.Len(t, f.tracker.executors, 1)
+	require.Empty(t, f.tracker.byWorkspace)
+}
