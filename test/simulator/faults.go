@@ -209,7 +209,7 @@ func (i *injector) pauseNode() {
 
 func (i *injector) slowDisk() {
 	n := i.drawNode()
-	n.slowDiskUntil = i.now + i.drawOutage()
+	n.slowDiskUntil, n.isDiskHung = i.now+2*i.drawOutage(), i.drawChance(0.3)
 	i.record("slow disks", "node_id", n.id)
 }
 

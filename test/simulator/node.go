@@ -67,6 +67,7 @@ type node struct {
 	hasLostData    bool
 	isClockStopped bool
 	slowDiskUntil  time.Duration
+	isDiskHung     bool // nothing completes before slowDiskUntil
 }
 
 // process is one boot of a node. It does what the real driver does with the core's output.
@@ -201,10 +202,14 @@ func (p *process) dispatchOutput() {
 }
 
 func (p *process) drawDiskDelay() time.Duration {
-	if p.now < p.slowDiskUntil {
+	switch {
+	case p.now >= p.slowDiskUntil:
+		return p.drawDuration(p.diskLatency)
+	case p.isDiskHung:
+		return p.slowDiskUntil - p.now
+	default:
 		return p.drawDuration(600 * time.Millisecond)
 	}
-	return p.drawDuration(p.diskLatency)
 }
 
 // persistWrites carries out the first writeCount active writes, except for the log's one atomic

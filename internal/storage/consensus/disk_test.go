@@ -113,6 +113,25 @@ func TestCommitNeedsAMajorityOfFsyncsButNotTheLeaders(t *testing.T) {
 	require.Less(t, syncCount.Load(), int64(proposalCount/2), "proposals share fsyncs")
 }
 
+func TestLeaderWithAHungDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	var blockedID atomic.Uint64
+	unblocked := make(chan struct{})
+	defer close(unblocked)
+	c := newTestCluster(t, 3, injectFaults(func(nodeID uint64, operation errorfs.Op) error {
+		if nodeID == blockedID.Load() && isLogSync(operation) {
+			<-unblocked
+		}
+		return nil
+	}))
+	hung := c.findLeader()
+	blockedID.Store(hung.config.NodeID)
+	c.propose(1)
+	c.waitUntil("another member leads", func() bool { return c.findLeader() != hung })
+	c.propose(1)
+	c.checkState(c.members...)
+}
+
 func TestFullQueueRefusesProposals(t *testing.T) {
 	t.Parallel()
 	var isBlocked atomic.Bool

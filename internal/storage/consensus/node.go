@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/consensus/store"
@@ -122,6 +123,8 @@ type Node struct {
 	downloads *queue[*pb.Member] // the source of a snapshot, or nil to discard the last one
 	flushes   *queue[uint64]     // applied indexes to make durable
 
+	downloadWarnings rate.Sometimes
+
 	stateMutex     sync.Mutex // serializes apply and the installation of a snapshot
 	unflushedBytes int
 	applied        atomic.Pointer[appliedVersion]
@@ -150,7 +153,7 @@ func Open(config Config) (_ *Node, err error) {
 		events: make(chan func(), 256), proposals: make(chan *proposal, maxProposalCount),
 		budget: semaphore.NewWeighted(maxProposalBytes), waiters: waiters{byIndex: map[uint64]*proposal{}},
 		writes: newQueue[*replica.Write](), committed: newQueue[*raftpb.Entry](),
-		downloads: newQueue[*pb.Member](), flushes: newQueue[uint64](),
+		downloads: newQueue[*pb.Member](), flushes: newQueue[uint64](), downloadWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	n.store, err = store.Open(store.Options{FS: config.fs, Directory: config.DataDirectory, CacheBytes: config.CacheBytes, OnFailure: n.stop})

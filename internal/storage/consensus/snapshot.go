@@ -177,7 +177,9 @@ func (n *Node) runDownloads(ctx context.Context, sources []*pb.Member) error {
 		}
 		fetched, err := n.downloadSnapshot(ctx, laneKey{source.GetId(), source.GetAddress()})
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("a snapshot download was interrupted; it resumes at the leader's next offer", "member_id", source.GetId(), "error", err)
+			n.downloadWarnings.Do(func() {
+				slog.Warn("a snapshot download was interrupted; it resumes at the leader's next offer", "member_id", source.GetId(), "error", err)
+			})
 		}
 		n.post(ctx, func() { n.core.MarkFetched(fetched) })
 	}
@@ -200,14 +202,15 @@ func (n *Node) downloadSnapshot(ctx context.Context, source laneKey) (*pb.Applie
 			return nil, err
 		}
 	}
-	slog.Info("downloading a snapshot", "member_id", source.id, "index", progress.GetApplied().GetPosition().GetIndex(), "first_table", progress.GetTableCount())
 	for !store.IsComplete(progress) {
 		if err := n.downloadTable(ctx, source, progress); errors.Is(err, errNotFound) {
 			return nil, errors.Join(err, n.store.DiscardDownload())
 		} else if err != nil {
 			return nil, err
 		}
-		snapshotTables.Inc()
+		if snapshotTables.Inc(); progress.GetTableCount()%32 == 1 {
+			slog.Info("downloading a snapshot", "member_id", source.id, "index", progress.GetApplied().GetPosition().GetIndex(), "table_count", progress.GetTableCount())
+		}
 	}
 	return progress.GetApplied(), nil
 }

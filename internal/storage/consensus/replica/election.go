@@ -27,6 +27,8 @@ const (
 	maxBackoff   = 4
 	// A leader change counts as in progress for at most changeTicks.
 	changeTicks = 20
+	// A leader whose log or state makes no progress for stallTicks hands over leadership.
+	stallTicks = 80
 	// raftElectionTicks drives only the library's own quorum check and its limit on a handover.
 	raftElectionTicks = 20
 )
@@ -41,6 +43,8 @@ type election struct {
 	termStartIndex  uint64 // a leader's first entry
 	changeEndTick   uint64
 	isHandingOver   bool
+	stalledTicks    int
+	stalledIndex    uint64
 	isCampaigning   bool
 	hasYielded      bool   // to another candidate, since the last term or leader
 	resignedTerm    uint64 // its leader has stepped down
@@ -50,6 +54,7 @@ func (r *Replica) tickElection() {
 	if r.isLeader {
 		r.raft.Tick()
 		r.checkQuorum()
+		r.checkStall()
 		return
 	}
 	if r.leaderID == 0 && len(r.log.pending) > 0 {
@@ -130,7 +135,7 @@ func (r *Replica) observeLeader(leaderID uint64, isLeader bool) {
 	}
 	e := &r.election
 	if isLeader {
-		e.leaderSinceTick, e.termStartIndex = r.tick, r.log.last.GetIndex()+1
+		e.leaderSinceTick, e.termStartIndex, e.stalledTicks = r.tick, r.log.last.GetIndex()+1, 0
 	} else if r.isLeader {
 		e.changeEndTick = r.tick + changeTicks
 	}
@@ -202,6 +207,17 @@ func (r *Replica) checkQuorum() {
 		if member.GetId() != r.id {
 			r.send(Message{To: member.GetId(), Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_ResignedTerm{ResignedTerm: r.log.term}}})
 		}
+	}
+}
+
+// checkStall hands over leadership when this member's disk hangs. Heartbeats do not depend on the
+// disk, so the followers would never notice.
+func (r *Replica) checkStall() {
+	e, index := &r.election, min(r.log.durable.GetIndex(), r.applied.GetPosition().GetIndex())
+	if index >= r.log.commit || index != e.stalledIndex {
+		e.stalledIndex, e.stalledTicks = index, 0
+	} else if e.stalledTicks++; e.stalledTicks%stallTicks == 0 && r.HandOverLeadership() {
+		r.logger.Warn("handing over leadership because the disk makes no progress", "index", index, "commit_index", r.log.commit)
 	}
 }
 

@@ -277,7 +277,7 @@ func (r *Replica) Status() Status {
 func (r *Replica) drainRaft() {
 	for r.raft != nil && r.raft.HasReady() {
 		ready := r.raft.Ready()
-		if ready.HardState.GetTerm() > r.log.term {
+		if ready.GetTerm() > r.log.term {
 			r.observeNewTerm()
 		}
 		if ready.SoftState != nil {
