@@ -86,18 +86,12 @@ func BenchmarkApply(b *testing.B) {
 		b.ResetTimer()
 		for group := range slices.Chunk(entries, entriesPerBatch) {
 			batch := c.DB.NewIndexedBatch()
-			commands := map[uint64][]byte{}
-			for i, entry := range group {
-				commands[index+1+uint64(i)] = entry
-			}
-			require.NoError(b, c.Machine.BeginGroup(c.DB, commands))
 			for _, entry := range group {
 				index++
 				if result, err := c.Machine.Apply(batch, index, c.Membership, entry); err != nil || result.(*pb.Result).Error != nil {
 					b.Fatal(result, err)
 				}
 			}
-			require.NoError(b, c.Machine.EndGroup(batch))
 			require.NoError(b, batch.Commit(pebble.NoSync))
 			require.NoError(b, batch.Close())
 		}

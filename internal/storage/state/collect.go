@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 
@@ -96,12 +95,7 @@ func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error)
 		}
 		key := makeKey(table(shortKey[0]), workspace.Id, shortKey[1:])
 		switch table(shortKey[0]) {
-		case tableRow:
-			if _, version, _ := bytes.Cut(shortKey, separator); len(version) != 8 && len(version) != 16 {
-				return nil, apierror.New(apierror.InvalidArgument, "%.80q is not the key of a row", shortKey)
-			}
-			t.delete(key)
-		case tableChangeList, tablePublication:
+		case tableRow, tableChangeList, tablePublication:
 			t.delete(key)
 		case tableSummary:
 			// Writing the resolved summary ends its dependence on a publication record.

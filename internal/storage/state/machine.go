@@ -44,23 +44,19 @@ type Machine struct {
 	// global and cache mirror the database, including batches that are not yet committed.
 	global *pb.GlobalRecord
 	cache  *simplelru.LRU[string, []byte]
-	group  *group
 	counts accessCounts
-	// transaction is reused by every entry.
-	transaction transaction
 }
 
 // NewMachine returns a machine with nothing cached.
 func NewMachine() *Machine {
 	cache, _ := simplelru.NewLRU[string, []byte](cachedRecordCount, nil) // It fails only for a size below 1.
-	return &Machine{cache: cache, group: newGroup()}
+	return &Machine{cache: cache}
 }
 
 // Reload drops the cached records, and refuses a state in a newer format.
 func (m *Machine) Reload(reader pebble.Reader) (err error) {
 	defer catchFailure(&err)
 	m.cache.Purge()
-	m.group = newGroup()
 	m.global = (&store{reader: reader, counts: &m.counts}).getGlobal()
 	return nil
 }
@@ -69,39 +65,27 @@ func (m *Machine) Reload(reader pebble.Reader) (err error) {
 // A bad command gives a result with an error. Apply itself fails only if the database does.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, membership *pb.Membership, encoded []byte) (_ any, err error) {
 	defer catchFailure(&err)
-	t := m.newTransaction(batch, membership)
-	t.global.Index = index
-	r, isDecoded := m.group.requests[index]
-	if !isDecoded {
-		r = request{Command: &pb.Command{}, encoded: encoded}
-		isDecoded = proto.Unmarshal(encoded, r.Command) == nil
-	}
-	var result *pb.Result
-	if isDecoded {
-		t.global.Clock = clampDuration(t.global.Clock + clampDuration(r.ElapsedNs))
-		result = t.execute(r)
-	} else {
-		// The text of a protobuf error differs between builds, so it stays out of the result.
-		result = newRefusal(apierror.New(apierror.InvalidArgument, "the command of %d bytes cannot be decoded", len(encoded)))
-	}
-	t.setRecord(makeKey(tableGlobal), t.global)
-	t.flush()
-	if !m.group.isOpen {
-		t.spill()
-	}
-	result.Index, result.Clock = index, t.global.Clock
-	return result, nil
-}
-
-func (m *Machine) newTransaction(batch *pebble.Batch, membership *pb.Membership) *transaction {
-	t := &m.transaction
-	t.reader, t.batch, t.membership, t.counts, t.cache, t.group = batch, batch, membership, &m.counts, m.cache, m.group
+	t := &transaction{store: store{reader: batch, counts: &m.counts, cache: m.cache}, batch: batch, membership: membership}
 	t.discard()
 	if m.global == nil {
 		m.global = t.getGlobal()
 	}
 	t.global = m.global
-	return t
+	t.global.Index = index
+
+	var result *pb.Result
+	command := &pb.Command{}
+	if decodeErr := proto.Unmarshal(encoded, command); decodeErr != nil {
+		// The text of a protobuf error differs between builds, so it stays out of the result.
+		result = newRefusal(apierror.New(apierror.InvalidArgument, "the command of %d bytes cannot be decoded", len(encoded)))
+	} else {
+		t.global.Clock = clampDuration(t.global.Clock + clampDuration(command.ElapsedNs))
+		result = t.execute(request{Command: command, encoded: encoded})
+	}
+	t.setRecord(makeKey(tableGlobal), t.global)
+	t.flush()
+	result.Index, result.Clock = index, t.global.Clock
+	return result, nil
 }
 
 func clampDuration(nanoseconds int64) int64 { return min(max(nanoseconds, 0), maxDuration) }

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -392,45 +391,18 @@ func (m *model) checkNothingLeaks() {
 	require.Subset(m.T, []string{"G", "U", "N", "W", "S", "A", "P", "r", "d", "g", "u", "p"}, slices.Collect(maps.Keys(counts)))
 }
 
-// checkReplica applies the log again, in groups of random sizes, and expects the same results and records.
-func (m *model) checkReplica(entries [][]byte, results []*pb.Result) {
-	replica := statetest.New(m.T)
-	for first := 0; first < len(entries); {
-		end, commands := min(first+1+m.random.IntN(16), len(entries)), map[uint64][]byte{}
-		for i := first; i < end; i++ {
-			commands[uint64(i+1)] = entries[i]
-		}
-		batch := replica.DB.NewIndexedBatch()
-		require.NoError(m.T, replica.Machine.BeginGroup(replica.DB, commands))
-		for ; first < end; first++ {
-			result, err := replica.Machine.Apply(batch, uint64(first+1), m.Membership, entries[first])
-			require.NoError(m.T, err)
-			require.True(m.T, proto.Equal(results[first], result.(*pb.Result)), "entry %d", first+1)
-		}
-		require.NoError(m.T, errors.Join(replica.Machine.EndGroup(batch), batch.Commit(pebble.NoSync), batch.Close()))
-	}
-	require.Equal(m.T, m.ReadRecords(), replica.ReadRecords())
-}
-
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
 	outcomes := map[string]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			m := &model{Cluster: statetest.New(t), random: rand.New(rand.NewPCG(seed, 0)), contents: map[chunk.Hash][]byte{}, outcomes: outcomes}
-			var entries [][]byte
-			var results []*pb.Result
-			m.OnApply = func(entry []byte, result *pb.Result) {
-				entries, results = append(entries, entry), append(results, proto.CloneOf(result))
-			}
 			m.Configure(modelRetention, 24*time.Hour)
 			m.workspaceID, m.history = m.Create("w"), []*modelGeneration{{}, {supersededClock: -1}}
 			for range 400 {
 				m.runStep()
 			}
 			m.checkReads()
-			m.checkReplica(entries, results)
 			m.checkNothingLeaks()
-			m.checkReplica(entries, results)
 		})
 	}
 	t.Log(outcomes)

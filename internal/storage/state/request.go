@@ -19,15 +19,10 @@ const firstOperationField = 10
 type request struct {
 	*pb.Command
 	encoded []byte
-	// operationHash is set if it was computed ahead.
-	operationHash []byte
 }
 
 // computeOperationHash hashes the log entry's own bytes, which all replicas agree on whatever their build.
 func (r request) computeOperationHash() []byte {
-	if r.operationHash != nil {
-		return r.operationHash
-	}
 	var hash chunk.Hash
 	for rest := r.encoded; len(rest) > 0; {
 		number, _, length := protowire.ConsumeField(rest)

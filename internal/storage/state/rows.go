@@ -27,11 +27,6 @@ const newestGeneration = math.MaxUint64
 // rowPathOffset is the position of the path in a row's key.
 const rowPathOffset = 2 + id.Size
 
-// makeRowPrefix returns what the keys of all rows of path start with.
-func makeRowPrefix(workspaceID []byte, path string) []byte {
-	return makeKey(tableRow, workspaceID, []byte(path), separator)
-}
-
 func makeRowKey(workspaceID []byte, path string, generation, stageNumber uint64) []byte {
 	key := makeKey(tableRow, workspaceID, []byte(path), separator, encodeNumber(^generation))
 	if stageNumber != 0 {
@@ -151,26 +146,9 @@ func (r *rowReader) findVersion(path string, generation uint64) row {
 // findVersionAndStaged also returns the row of the stage that is being published, if it is above that version.
 func (r *rowReader) findVersionAndStaged(path string, generation uint64) (version, staged row) {
 	start := makeRowKey(r.workspace.Id, path, generation, 0)
-	prefix := start[:len(start)-8]
-	if r.group != nil {
-		if newest, ok := r.group.newestRows[string(prefix)]; ok && newest.generation <= generation {
-			return newest, row{}
-		}
-	}
-	r.setBounds(start, getPrefixEnd(prefix))
+	r.setBounds(start, getPrefixEnd(start[:len(start)-8]))
 	r.seek(start)
 	return r.advance(path, generation)
-}
-
-// findNewestUnlessStaged needs no workspace record. It fails if the newest row of path is a staged one.
-func (r *rowReader) findNewestUnlessStaged(workspaceID []byte, path string) (row, bool) {
-	prefix := makeRowPrefix(workspaceID, path)
-	r.setBounds(prefix, getPrefixEnd(prefix))
-	if r.seek(prefix); !r.iterator.Valid() {
-		return row{}, true
-	}
-	_, generation, stageNumber := parseRowKey(r.iterator.Key()[rowPathOffset:])
-	return row{decodeRecord[pb.RowRecord](getValue(r.iterator)), generation}, stageNumber == 0
 }
 
 // advance moves the iterator forward among the rows of path, to its version in generation.

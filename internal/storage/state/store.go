@@ -48,10 +48,9 @@ type accessCounts struct{ reads, writes int }
 type store struct {
 	reader pebble.Reader
 	counts *accessCounts
-	// The rest is set only during apply. Everywhere, a nil value is a missing key.
+	// pending and cache are set only during apply. In both, a nil value is a missing key.
 	// Point reads see pending writes, and iterators do not.
 	pending map[string][]byte
-	group   *group
 	cache   *simplelru.LRU[string, []byte]
 }
 
@@ -60,14 +59,6 @@ func (s *store) get(key []byte) []byte {
 	s.counts.reads++
 	if value, ok := s.pending[string(key)]; ok {
 		return value
-	}
-	if s.group != nil {
-		if value, ok := s.group.written[string(key)]; ok {
-			return value
-		}
-		if value, ok := s.group.prefetched[string(key)]; ok {
-			return value
-		}
 	}
 	isCached := s.cache != nil && table(key[1]).isCached()
 	if isCached {
@@ -185,12 +176,6 @@ type transaction struct {
 	clearedPrefixes [][]byte
 }
 
-// scan hides store.scan, so that it sees the writes of earlier entries of the group.
-func (t *transaction) scan(prefix, start []byte) iter.Seq2[[]byte, []byte] {
-	t.spill()
-	return t.store.scan(prefix, start)
-}
-
 func (t *transaction) set(key, value []byte) {
 	if value == nil {
 		value = []byte{}
@@ -205,6 +190,28 @@ func (t *transaction) delete(key []byte) { t.pending[string(key)] = nil }
 // deletePrefix takes effect at the next flush.
 func (t *transaction) deletePrefix(prefix []byte) {
 	t.clearedPrefixes = append(t.clearedPrefixes, bytes.Clone(prefix))
+}
+
+// flush moves the buffered writes into the batch.
+func (t *transaction) flush() {
+	t.counts.writes += len(t.pending) + len(t.clearedPrefixes)
+	for key, value := range t.pending {
+		if value == nil {
+			abortOnError(t.batch.Delete([]byte(key), nil))
+		} else {
+			abortOnError(t.batch.Set([]byte(key), value, nil))
+		}
+		if table(key[1]).isCached() {
+			t.updateCache(key, value)
+		}
+	}
+	for _, prefix := range t.clearedPrefixes {
+		abortOnError(t.batch.DeleteRange(prefix, getPrefixEnd(prefix), nil))
+		if table(prefix[1]).isCached() {
+			t.cache.Purge()
+		}
+	}
+	t.discard()
 }
 
 // discard drops the writes since the last flush.

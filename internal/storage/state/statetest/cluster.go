@@ -36,8 +36,6 @@ type Cluster struct {
 	// Intercept, if set, runs before each Submit, ReadState, ReadChunks and Upload, and its error fails the call.
 	// Its argument is the name of the call, or for Submit that of the operation. It is unset while it runs.
 	Intercept func(step string) error
-	// OnApply, if set, receives each log entry and its result.
-	OnApply func(encoded []byte, result *pb.Result)
 
 	mutex sync.Mutex
 	index uint64
@@ -87,9 +85,6 @@ func (c *Cluster) ApplyEncoded(encoded []byte) *pb.Result {
 	require.NoError(c.T, batch.Commit(pebble.NoSync))
 	result := value.(*pb.Result)
 	c.clock = result.Clock
-	if c.OnApply != nil {
-		c.OnApply(encoded, result)
-	}
 	return result
 }
 
