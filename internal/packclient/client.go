@@ -10,10 +10,10 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -35,7 +35,7 @@ const (
 )
 
 // FetchBytes counts the bytes that this process received, by source: "storage" or "peer".
-var FetchBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+var FetchBytes = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 	Name: "snapws_fetch_bytes_total", Help: "Bytes of workspace content received.",
 }, []string{"source"})
 
@@ -43,10 +43,10 @@ var (
 	storageFetchBytes = FetchBytes.WithLabelValues("storage")
 	_                 = FetchBytes.WithLabelValues("peer")
 
-	hedgeCount = promauto.NewCounter(prometheus.CounterOpts{
+	hedgeCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "snapws_pack_hedges_total", Help: "Pack requests that were started because another one was slow.",
 	})
-	reconstructedBytes = promauto.NewCounter(prometheus.CounterOpts{
+	reconstructedBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "snapws_pack_reconstructed_bytes_total", Help: "Pack bytes that were computed from parity.",
 	})
 )

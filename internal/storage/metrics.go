@@ -8,22 +8,22 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 var (
-	requestDuration = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	requestDuration = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "snapws_storage_request_duration_seconds", Help: "Latency of unary storage RPCs.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
 	}, []string{"method"})
-	resultCount = promauto.NewCounterVec(prometheus.CounterOpts{
+	resultCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_storage_results_total", Help: "Results that this node returned as leader, by operation and error code.",
 	}, []string{"operation", "code"})
-	overloadCount = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_storage_overloads_total", Help: "Storage RPCs refused by admission control."})
-	diskFreeBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_free_bytes", Help: "Free space on the data directory's filesystem."})
-	diskSizeBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_size_bytes", Help: "Size of the data directory's filesystem."})
+	overloadCount = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_storage_overloads_total", Help: "Storage RPCs refused by admission control."})
+	diskFreeBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_free_bytes", Help: "Free space on the data directory's filesystem."})
+	diskSizeBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_size_bytes", Help: "Size of the data directory's filesystem."})
 )
 
 func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {

@@ -12,10 +12,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/metrics"
 )
 
 const (
@@ -25,7 +24,7 @@ const (
 	shutdownTimeout   = 200 * time.Millisecond
 )
 
-var certificateExpiry = promauto.NewGauge(prometheus.GaugeOpts{
+var certificateExpiry = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 	Name: "snapws_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
 })
 
@@ -105,7 +104,7 @@ func ServeMetrics(ctx context.Context, address string, checkReady func() error) 
 		return fmt.Errorf("listen for metrics: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/metrics", promhttp.Handler())
+	mux.Handle("/metrics", metrics.Handler())
 	mux.HandleFunc("/healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("/readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if err := checkReady(); err != nil {

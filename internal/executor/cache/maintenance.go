@@ -8,17 +8,18 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/internal/metrics"
 )
 
 var (
-	usedBytes       = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_bytes", Help: "Bytes in the cache directory."})
-	limitBytes      = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_limit_bytes", Help: "The limit of snapws_cache_bytes."})
-	workspaceCount  = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_workspaces", Help: "Workspaces in the cache."})
-	evictedBytes    = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_evicted_bytes_total", Help: "Bytes of evicted workspaces."})
-	copiedBytes     = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_copied_bytes_total", Help: "Bytes copied out of sparse or damaged segments."})
-	verifiedBytes   = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_verified_bytes_total", Help: "Bytes of segments that were hashed again."})
-	damagedSegments = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_damaged_segments_total", Help: "Segments that were found changed or deleted."})
+	usedBytes       = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_bytes", Help: "Bytes in the cache directory."})
+	limitBytes      = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_limit_bytes", Help: "The limit of snapws_cache_bytes."})
+	workspaceCount  = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_workspaces", Help: "Workspaces in the cache."})
+	evictedBytes    = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_evicted_bytes_total", Help: "Bytes of evicted workspaces."})
+	copiedBytes     = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_copied_bytes_total", Help: "Bytes copied out of sparse or damaged segments."})
+	verifiedBytes   = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_verified_bytes_total", Help: "Bytes of segments that were hashed again."})
+	damagedSegments = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_damaged_segments_total", Help: "Segments that were found changed or deleted."})
 )
 
 const (

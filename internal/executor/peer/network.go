@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/internal/transport"
 )
@@ -35,12 +35,12 @@ const (
 
 var (
 	// ManifestBytes counts the bytes of manifests that this process received, by source: "storage" or "peer".
-	ManifestBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "snapws_fetch_manifest_bytes_total", Help: "Bytes of manifests received."}, []string{"source"})
+	ManifestBytes = metrics.Factory.NewCounterVec(prometheus.CounterOpts{Name: "snapws_fetch_manifest_bytes_total", Help: "Bytes of manifests received."}, []string{"source"})
 
 	receivedChunkBytes    = packclient.FetchBytes.WithLabelValues("peer")
 	receivedManifestBytes = ManifestBytes.WithLabelValues("peer")
-	sentBytes             = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_peer_sent_bytes_total", Help: "Bytes sent to peers."})
-	sourceFailures        = promauto.NewCounterVec(prometheus.CounterOpts{Name: "snapws_peer_failures_total", Help: "Peers that a download abandoned."}, []string{"reason"})
+	sentBytes             = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_peer_sent_bytes_total", Help: "Bytes sent to peers."})
+	sourceFailures        = metrics.Factory.NewCounterVec(prometheus.CounterOpts{Name: "snapws_peer_failures_total", Help: "Peers that a download abandoned."}, []string{"reason"})
 )
 
 // Config configures a Network.

@@ -10,19 +10,19 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/internal/progress"
 )
 
 // busyTimeout is how long an operation is retried, after its first attempt, before it fails as busy.
 const busyTimeout = 300 * time.Millisecond
 
-var hashedBytesTotal = promauto.NewCounter(prometheus.CounterOpts{
+var hashedBytesTotal = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "snapws_capture_hashed_bytes_total",
 	Help: "Bytes of file content that captures hashed.",
 })

@@ -2,8 +2,8 @@ package consensus
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 )
 
@@ -26,15 +26,15 @@ var (
 const metricPrefix = "snapws_consensus_"
 
 func newHistogram(name, help string) prometheus.Histogram {
-	return promauto.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.0001, 2, 17)})
+	return metrics.Factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.0001, 2, 17)})
 }
 
 func newGauge(name, help string) prometheus.Gauge {
-	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+	return metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
 }
 
 func newCounter(name, help string) prometheus.Counter {
-	return promauto.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	return metrics.Factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 }
 
 func recordStatus(status replica.Status) {

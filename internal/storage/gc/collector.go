@@ -24,7 +24,6 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -32,6 +31,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/internal/pack"
 	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -59,13 +59,13 @@ const (
 )
 
 var (
-	passCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	passCounter = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_gc_passes_total", Help: "Passes over one workspace, by result: full, compaction or failed.",
 	}, []string{"result"})
-	byteCounter = promauto.NewCounterVec(prometheus.CounterOpts{
+	byteCounter = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_gc_bytes_total", Help: "Compressed bytes that collection removed or wrote, before replication.",
 	}, []string{"action"})
-	prunedCounter = promauto.NewCounter(prometheus.CounterOpts{
+	prunedCounter = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "snapws_gc_pruned_records_total", Help: "Generations, rows and summaries that collection removed.",
 	})
 )

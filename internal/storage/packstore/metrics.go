@@ -2,22 +2,23 @@ package packstore
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/internal/metrics"
 )
 
 func newCounter(name, help string) prometheus.Counter {
-	return promauto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	return metrics.Factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 }
 
 func newGauge(name, help string) prometheus.Gauge {
-	return promauto.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	return metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
 }
 
 var (
-	sentBytes = promauto.NewCounterVec(prometheus.CounterOpts{
+	sentBytes = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_pack_sent_bytes_total", Help: "Pack data, inline chunks and chunk locations sent, by the receiver's role and by whether it is in this node's zone.",
 	}, []string{"role", "zone"})
-	rejectedCount = promauto.NewCounterVec(prometheus.CounterOpts{
+	rejectedCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_pack_rejected_total", Help: "Requests refused as busy.",
 	}, []string{"class"})
 

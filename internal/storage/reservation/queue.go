@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/metrics"
 )
 
 const (
@@ -28,8 +28,8 @@ const (
 )
 
 var (
-	reservationCount = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_reservations", Help: "Reservations that are held or queued on this node."})
-	timeoutCount     = promauto.NewCounter(prometheus.CounterOpts{Name: "snapws_reservation_timeouts_total", Help: "Reservations whose holder stopped renewing them."})
+	reservationCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_reservations", Help: "Reservations that are held or queued on this node."})
+	timeoutCount     = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_reservation_timeouts_total", Help: "Reservations whose holder stopped renewing them."})
 )
 
 type reservation struct {
