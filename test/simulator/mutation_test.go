@@ -62,7 +62,7 @@ var mutations = []mutation{
 	},
 	{
 		"no repeated poll", "consensus/replica/recovery.go",
-		"return !r.recovery.isCaughtUp && r.leaderID == 0 &&", "return r.raft == nil &&",
+		"return r.isFenced() && r.leaderID == 0 &&", "return r.raft == nil &&",
 		simulatorPackage, []string{"TestScenarioVanishedPosition"},
 	},
 	{
@@ -84,6 +84,11 @@ var mutations = []mutation{
 		"an unconditional record of a boot", "consensus/replica/recovery.go",
 		"member != nil && member.GetBootId() == previousBootID {", "member != nil {\n\t\tpreviousBootID = member.GetBootId()",
 		simulatorPackage, []string{"TestDelayedRejoinKeepsLaterBoot"},
+	},
+	{
+		"no fence after an override", "consensus/replica/recovery.go",
+		" || r.findLostMember() != nil", "",
+		simulatorPackage, []string{"TestOverrideKeepsWhatAnySurvivorHolds"},
 	},
 	{
 		"no conflict check", "state/delta.go",

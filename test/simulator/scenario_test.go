@@ -317,3 +317,18 @@ func TestPromotedMemberWithTheLongestLog(t *testing.T) {
 		s.restartAllWithWiped(a)
 	})
 }
+
+// After the override, two running survivors are a majority of three. They must not elect a leader
+// that lacks an entry which the third survivor has applied.
+func TestOverrideKeepsWhatAnySurvivorHolds(t *testing.T) {
+	runScript(t, func(s *simulation, a, b, c, _, _ *node) {
+		s.partition([]*node{a, b, c})
+		s.expect(a.proposeOnce().isAcknowledged, "A commits x with B and C")
+		crashNodes(a, b, c)
+		s.healPartition()
+		s.network.filter = func(m replica.Message) bool { return m.Raft == nil || m.From != c.id }
+		c.identity = &pb.KnownConfiguration{Configuration: c.identity.GetConfiguration(), LostIds: []uint64{a.id, b.id}}
+		c.boot()
+		s.runFor(electionTime)
+	})
+}

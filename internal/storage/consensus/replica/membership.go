@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -69,14 +70,21 @@ func (r *Replica) isCaughtUp(id uint64) bool {
 		progress.Match >= r.election.termStartIndex && progress.Match+maxPromotionLag >= r.log.last.GetIndex()
 }
 
+// findLostMember returns a member of the applied configuration that was declared lost, or nil.
+func (r *Replica) findLostMember() *pb.Member {
+	for _, id := range r.known.GetLostIds() {
+		if member := findMember(r.applied.GetConfiguration(), id); member != nil {
+			return member
+		}
+	}
+	return nil
+}
+
 // removeLostMember brings the replicated membership in line with the operator's override.
 func (r *Replica) removeLostMember() {
-	for _, id := range r.known.GetLostIds() {
-		if findMember(r.applied.GetConfiguration(), id) != nil {
-			change := &pb.MembershipChange{Kind: pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST, Member: &pb.Member{Id: id}}
-			_, _ = r.ProposeChange(change) // repeated on a later tick
-			return
-		}
+	if member := r.findLostMember(); member != nil {
+		change := &pb.MembershipChange{Kind: pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST, Member: member}
+		_, _ = r.ProposeChange(change) // repeated on a later tick
 	}
 }
 
@@ -179,6 +187,7 @@ func (r *Replica) mergeKnown(other *pb.KnownConfiguration) {
 		r.raft, r.leaderID, r.isLeader = nil, 0, false
 	} else if hasNewLost {
 		r.logger.Warn("members were declared lost; commits that only they held are gone", "lost_member_ids", r.known.GetLostIds())
+		r.recovery.fence = &pb.LogPosition{Term: math.MaxUint64} // until every survivor has answered
 		r.reconfigureRaft()
 	}
 }

@@ -32,8 +32,12 @@ type recovery struct {
 	reports map[uint64]*pb.RecoveryReport // answers to nonce, by member
 }
 
+// isFenced also holds from an override until the lost members are removed: a majority of the
+// survivors need not include the one survivor that holds, and has applied, some committed entry.
+func (r *Replica) isFenced() bool { return !r.recovery.isCaughtUp || r.findLostMember() != nil }
+
 func (r *Replica) isPastFence(position *pb.LogPosition) bool {
-	return r.recovery.isCaughtUp || ComparePositions(position, r.recovery.fence) >= 0
+	return !r.isFenced() || ComparePositions(position, r.recovery.fence) >= 0
 }
 
 func (r *Replica) isBootRecorded() bool {
@@ -57,7 +61,7 @@ func (r *Replica) startPoll() {
 // needsPoll reports whether rule (b) is in progress. It is repeated while there is no leader,
 // because P may be an uncommitted position whose only holder has since lost it.
 func (r *Replica) needsPoll() bool {
-	return !r.recovery.isCaughtUp && r.leaderID == 0 && !r.isLost(r.id)
+	return r.isFenced() && r.leaderID == 0 && !r.isLost(r.id)
 }
 
 // listPolledMembers returns the other members that may be voters, and those of them that certainly
@@ -123,7 +127,7 @@ func (r *Replica) tickRecovery() {
 }
 
 func (r *Replica) sendPoll(to uint64) {
-	if !r.recovery.isCaughtUp || !r.isBootRecorded() {
+	if r.isFenced() || !r.isBootRecorded() {
 		poll := &pb.RecoveryPoll{Nonce: r.recovery.nonce, Known: r.known}
 		r.send(Message{To: to, Control: &pb.ConsensusControl{Kind: &pb.ConsensusControl_Poll{Poll: poll}}})
 	}
