@@ -109,7 +109,7 @@ func (w *Workspace) encodeIndex() []byte {
 	return data
 }
 
-// loadSegments opens the segments that the index file lists, without reading them, and deletes all others.
+// loadSegments opens the segments that the index file lists, without reading them.
 func (w *Workspace) loadSegments() error {
 	var segments []*Segment
 	w.indexLog.replay(func(payload []byte) error {
@@ -159,12 +159,15 @@ func (w *Workspace) loadSegments() error {
 		}
 	}
 	w.index = buildIndex(w.segments)
+	return nil
+}
 
+// removeLeftovers deletes the files that loading did not use, and corrects the usage.
+func (w *Workspace) removeLeftovers() {
 	kept, usage := []string{w.indexLog.path, w.manifestLog.path}, w.indexLog.stamp.size+w.manifestLog.stamp.size
 	for _, segment := range w.listSegments() {
 		kept, usage = append(kept, segment.path), usage+segment.size
 	}
 	w.cache.removeFiles(w.directory, func(name string) bool { return slices.Contains(kept, filepath.Join(w.directory, name)) })
 	w.slot.addUsage(usage - w.slot.usage.Load())
-	return nil
 }

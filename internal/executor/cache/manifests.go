@@ -132,12 +132,15 @@ func (w *Workspace) getLiveTrees() map[manifest.Generation]manifest.Tree {
 
 // loadManifests replays the manifest log. It skips a manifest whose parent is missing or whose digest is wrong.
 func (w *Workspace) loadManifests() {
+	var tree manifest.Tree
 	var changes []manifest.Entry
+	isFirstPage := true
 	w.manifestLog.replay(func(payload []byte) error {
 		var record pb.CacheManifestRecord
 		if err := proto.Unmarshal(payload, &record); err != nil {
 			return err
 		}
+		changes = changes[:0]
 		for _, message := range record.GetEntries() {
 			entry, err := manifest.FromProto(message)
 			if err != nil {
@@ -145,20 +148,19 @@ func (w *Workspace) loadManifests() {
 			}
 			changes = append(changes, entry)
 		}
-		if len(record.GetDigest()) == 0 {
-			return nil
-		}
 		generation, parent := manifest.Generation(record.GetGeneration()), manifest.Generation(record.GetParentGeneration())
-		tree := w.trees[parent].Apply(changes)
+		if isFirstPage {
+			tree = w.trees[parent]
+		}
+		tree, isFirstPage = tree.Apply(changes), len(record.GetDigest()) > 0
 		if digest := tree.Digest(); generation != 0 && bytes.Equal(digest[:], record.GetDigest()) {
 			w.trees[generation], w.latest = tree, max(w.latest, generation)
 		}
 		if parent != 0 {
 			w.changeWeight.Add(int64(len(changes)) + 1)
 		}
-		changes = nil
 		return nil
 	})
 	// Pages without a last one would be joined to the next manifest that is appended.
-	w.manifestLog.stale = w.manifestLog.stale || changes != nil
+	w.manifestLog.stale = w.manifestLog.stale || !isFirstPage
 }

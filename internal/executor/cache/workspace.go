@@ -60,11 +60,14 @@ func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {
 	}
 	w.indexLog = recordLog{path: filepath.Join(w.directory, "index"), addUsage: s.addUsage}
 	w.manifestLog = recordLog{path: filepath.Join(w.directory, "manifests"), addUsage: s.addUsage}
-	w.loadManifests()
-	if err := errors.Join(makeDirectory(w.directory), w.loadSegments()); err != nil {
+	var group sync.WaitGroup
+	group.Go(w.loadManifests)
+	err := errors.Join(makeDirectory(w.directory), w.loadSegments())
+	if group.Wait(); err != nil {
 		w.closeFiles()
 		return nil, fmt.Errorf("load the cache of workspace %s: %w", s.id, err)
 	}
+	w.removeLeftovers()
 	for _, holder := range c.listInherited(s.id) {
 		holder.adopt(w)
 	}

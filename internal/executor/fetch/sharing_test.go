@@ -113,7 +113,8 @@ type executor struct {
 
 func (s *swarm) addExecutor(zone string, config Config) executor {
 	node := s.newServer(identity.Executor, zone)
-	config.Identity, config.AdvertiseAddress = node.identity, node.listener.Addr().String()
+	// The tracker fills in the host. Outgoing connections to the trackers come from the loopback address.
+	config.Identity, config.AdvertiseAddress = node.identity, fmt.Sprint("[::]:", node.listener.Addr().(*net.TCPAddr).Port)
 	f := openFetcher(s, s.storage, config)
 	s.serve(node, f.Handler())
 	s.runInBackground(f.Run)

@@ -6,6 +6,7 @@ package tracker
 import (
 	"context"
 	"maps"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -79,15 +80,26 @@ func (t *Tracker) Handler() (string, http.Handler) {
 type service struct{ tracker *Tracker }
 
 func (s service) Announce(ctx context.Context, request *pb.AnnounceRequest) (*pb.AnnounceResponse, error) {
+	completeAddress(ctx, request.GetCaller())
 	return s.tracker.announce(transport.GetPeer(ctx), request, time.Now())
 }
 
 func (s service) FindSource(ctx context.Context, request *pb.FindSourceRequest) (*pb.FindSourceResponse, error) {
+	completeAddress(ctx, request.GetCaller())
 	return s.tracker.findSource(transport.GetPeer(ctx), request, time.Now())
 }
 
 func (s service) ListHolders(_ context.Context, request *pb.ListHoldersRequest) (*pb.ListHoldersResponse, error) {
 	return s.tracker.listHolders(request, time.Now())
+}
+
+// completeAddress gives an executor that listens on all interfaces the address that it calls from.
+func completeAddress(ctx context.Context, caller *pb.TrackerCaller) {
+	host, port, err := net.SplitHostPort(caller.GetAddress())
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		host, _, _ = net.SplitHostPort(call.Peer().Addr)
+		caller.Address = net.JoinHostPort(host, port)
+	}
 }
 
 func parseWorkspaceID(data []byte) (id.Workspace, error) {
