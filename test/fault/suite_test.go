@@ -2,6 +2,7 @@
 package fault
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ type suiteConfig struct {
 	binary             string
 	workersPerExecutor int
 	hasClockSteps      bool
+	// storageCount is 5 by default.
+	storageCount int
 }
 
 // suite is one cluster under load. Only the test's goroutine injects faults.
@@ -76,7 +79,7 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 		backupTimes: map[*node]time.Time{}, lossyNodes: map[*node]bool{}, faultCounts: map[string]int{},
 	}
 	s.cluster = testcluster.Init(t, testcluster.Config{
-		StorageCount: 5, ExecutorCount: 3, Binary: config.binary,
+		StorageCount: cmp.Or(config.storageCount, 5), ExecutorCount: 3, Binary: config.binary,
 		StorageFlags: []string{"--retention=3s", "--seal-age=2s", "--down-timeout=5s"}, ExecutorFlags: []string{"--cache-size=200MB"},
 	})
 	s.cluster.Executors[2].SetFlag("--backend", testcluster.Copy)
