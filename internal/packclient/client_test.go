@@ -33,7 +33,7 @@ func runOnEachEncoding(t *testing.T, test func(*testing.T, *packtest.Cluster, pa
 	for name, dataShards := range map[string]uint32{"replicated": 1, "coded": 3} {
 		t.Run(name, func(t *testing.T) {
 			cluster := packtest.Start(t, 5, packstore.Config{KeepReplicas: dataShards == 1})
-			workspace := cluster.CreateWorkspace(packtest.GenerateContent(1, 8<<20))
+			workspace := cluster.CreateWorkspace(packtest.GenerateContent(1, 3<<20))
 			cluster.Maintain()
 			require.Equal(t, dataShards, cluster.ListPacks()[0].GetDataShards())
 			test(t, cluster, workspace)

@@ -30,7 +30,7 @@ func (largeDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func generateShard(number int) (pack.ShardHeader, []byte) {
-	data := bytes.Repeat([]byte{byte(number)}, 1+number*400_000)
+	data := bytes.Repeat([]byte{byte(number)}, 1+number*number*30_000)
 	return pack.ShardHeader{ID: pack.ShardID{Layout: id.Layout{byte(number)}}, DataSize: len(data)}, data
 }
 
