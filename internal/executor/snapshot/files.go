@@ -129,3 +129,9 @@ func NewPathError(operation, path string, err error) error {
 	}
 	return apierror.New(code, "%s %q: %w", operation, path, err)
 }
+
+// IsEmptyDirectory reports whether a directory that was just opened is readable and has no entries.
+func IsEmptyDirectory(directory int) bool {
+	names, err := readNames(directory)
+	return err == nil && len(names) == 0
+}

@@ -221,3 +221,20 @@ func (s *Scanner) checkClosed(w *workers, root *node, tree manifest.Tree, saved 
 		return nil
 	})
 }
+
+// CaptureWhilePublished captures a mount, and fails unless checkPublished passes before and
+// after. A mount that is dead or being removed must not read as one whose files were deleted.
+func CaptureWhilePublished(ctx context.Context, scanner *Scanner, options CaptureOptions, checkPublished func() error) (*Capture, error) {
+	if err := checkPublished(); err != nil {
+		return nil, err
+	}
+	capture, err := scanner.Capture(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPublished(); err != nil {
+		capture.Close()
+		return nil, err
+	}
+	return capture, nil
+}

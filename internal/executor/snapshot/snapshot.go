@@ -63,11 +63,14 @@ type Backend interface {
 	// Mount publishes the snapshot atomically. A failure leaves nothing at the target.
 	Mount(ctx context.Context, spec Spec) (Mount, error)
 	// Recover resumes a mount of an earlier process, with its changes, also after
-	// a reboot. It returns not_found if the mount was never published or has ended.
+	// a reboot. Its error matches fs.ErrNotExist if and only if the mount was never
+	// published or has ended. After any other error it can be called again.
 	Recover(ctx context.Context, spec Spec) (Mount, error)
-	// RemoveUnrecovered removes the mounts of earlier processes for which Recover
-	// was not called. It keeps and logs those that may hold changes.
-	RemoveUnrecovered() error
+	// RemoveUnrecovered removes the mounts of earlier processes for which keep
+	// returns false. It spares and logs those that may hold changes.
+	RemoveUnrecovered(keep func(id.Mount) bool) error
+	// Discard removes a mount that cannot be recovered, with its changes.
+	Discard(mountID id.Mount, target string) error
 	// RetireSegment drops the cached layers that read from a segment.
 	RetireSegment(segmentPath string)
 	// Close stops the background work. Mounts stay in place.

@@ -136,3 +136,16 @@ func (s Spec) CheckOwner() error {
 	}
 	return nil
 }
+
+// Identity tells a directory from a later one at the same path or inode number.
+type Identity struct {
+	Inode      uint64 `json:"inode"`
+	BirthNanos int64  `json:"birth_nanos"`
+}
+
+// GetIdentity returns the identity of name in directory, or of directory itself if name is empty.
+func GetIdentity(directory int, name string) (Identity, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(directory, name, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	return Identity{Inode: stat.Ino, BirthNanos: stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)}, err
+}

@@ -1,0 +1,317 @@
+// Package overlay is the snapshot backend that shows a generation through overlayfs:
+//
+//	upper directory   private to the run; a capture walks only this
+//	EROFS delta       the paths that differ from the base image
+//	EROFS base image  every path of a recent generation; inodes point into cache segments
+//
+// A lazy mount has one FUSE layer instead of the two images. Only lazy mounts need this process.
+package overlay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
+	"github.com/quillfern/snapws/internal/id"
+)
+
+// Name is the name of this backend.
+const Name = "overlay"
+
+const (
+	recordVersion = 1
+	// recordAttribute holds the record on a mount's private directory: unlike a file, it is replaced atomically without an fsync.
+	recordAttribute = "trusted.snapws"
+	maxOwnerCount   = 1024
+)
+
+// ErrUnsupported reports that the kernel, the privileges or the data directory do not allow this backend.
+var ErrUnsupported = errors.New("the overlay backend is not available")
+
+// record is the stored state of a mount.
+type record struct {
+	Version int `json:"version"`
+	// IsPending is set until the mount's initial changes are complete and it may be published.
+	IsPending bool `json:"pending,omitempty"`
+	// Replaces has ended if this mount is not pending.
+	Replaces        id.Mount `json:"replaces,omitzero"`
+	IsTargetCreated bool     `json:"target_created,omitempty"`
+}
+
+// Options selects variants of the backend.
+type Options struct {
+	// ForceLoopDevices takes the path of kernels before 6.15 on any kernel. It gains nothing, so it is
+	// off; turn it on to test that path. journal/lower-layer.md has its cost.
+	ForceLoopDevices bool
+}
+
+// background runs the work that would otherwise delay a request.
+type background struct {
+	// teardowns wait for the kernel: an RCU grace period, or a sync of the upper file system.
+	teardowns errgroup.Group
+	builds    errgroup.Group
+}
+
+func (b *background) closeMount(descriptor int) {
+	b.teardowns.Go(func() error { return unix.Close(descriptor) })
+}
+
+// Backend implements snapshot.Backend.
+type Backend struct {
+	state *statedir.Directory
+	// mountsPath is the parent of the private directories.
+	mountsPath string
+	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
+	safeMounts     int
+	overlayOptions []string
+	layers         *layerCache
+	background     background
+	// inheritedDevices has the device number of each overlay that was mounted at Open.
+	inheritedDevices map[id.Mount]uint64
+
+	namespaceMutex sync.Mutex
+	namespaces     *simplelru.LRU[owner, *os.File]
+
+	closing chan struct{}
+	evictor sync.WaitGroup
+}
+
+// Open opens the backend and completes or undoes what a crash interrupted. directory has no symbolic links.
+func Open(directory string, options Options) (*Backend, error) {
+	state, err := statedir.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backend{state: state, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
+	b.background.teardowns.SetLimit(256)
+	b.background.builds.SetLimit(2)
+	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: options.ForceLoopDevices, background: &b.background})
+	b.namespaces, _ = simplelru.NewLRU(maxOwnerCount, func(_ owner, namespace *os.File) { namespace.Close() }) // The size is positive.
+	if err = b.openSafeMounts(); err == nil {
+		if err = b.probe(); err != nil && !b.layers.usesLoopDevices {
+			slog.Debug("trying loop devices", "error", err)
+			b.layers.usesLoopDevices = true
+			err = b.probe()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnsupported, err), b.Close())
+	}
+	if err := b.settle(); err != nil {
+		return nil, errors.Join(err, b.Close())
+	}
+	b.evictor.Go(func() {
+		for ticks := time.Tick(time.Minute); ; {
+			select {
+			case <-b.closing:
+				return
+			case now := <-ticks:
+				b.layers.evict(now.Add(-idleTimeout))
+			}
+		}
+	})
+	return b, nil
+}
+
+func (b *Backend) openSafeMounts() (err error) {
+	if b.safeMounts, err = unix.OpenTree(unix.AT_FDCWD, b.mountsPath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC); err != nil {
+		return fmt.Errorf("create a mount, which needs CAP_SYS_ADMIN: %w", err)
+	}
+	attributes := unix.MountAttr{Attr_set: safeAttributes, Attr_clr: unix.MOUNT_ATTR__ATIME}
+	return os.NewSyscallError("mount_setattr", unix.MountSetattr(b.safeMounts, "", unix.AT_EMPTY_PATH, &attributes))
+}
+
+// getSource returns the name of a mount in the mount table: its private directory, cut to the kernel's limit.
+func (b *Backend) getSource(mountID id.Mount) string {
+	return b.mountsPath[:min(len(b.mountsPath), 220)] + "/" + mountID.String()
+}
+
+// settle removes the mounts that were never published or were replaced, and detaches what remains of ended ones.
+func (b *Backend) settle() error {
+	table, err := mountinfo.GetMounts(nil)
+	if err != nil {
+		return err
+	}
+	for _, entry := range table {
+		if strings.HasPrefix(entry.Mountpoint, b.mountsPath+"/") {
+			_ = unix.Unmount(entry.Mountpoint, unix.MNT_DETACH) // A layer that remains only occupies the trash.
+		}
+	}
+	for _, mountID := range b.state.InheritedIDs {
+		if stored, readErr := b.readRecord(mountID); readErr == nil && stored.IsPending {
+			err = errors.Join(err, b.state.Remove(mountID))
+		} else if readErr == nil && !stored.Replaces.IsZero() {
+			err = errors.Join(err, b.state.Remove(stored.Replaces))
+		}
+	}
+	b.inheritedDevices = map[id.Mount]uint64{}
+	for _, entry := range table {
+		if mountID, parseErr := id.Parse[id.Mount](filepath.Base(entry.Source)); parseErr == nil && entry.Source == b.getSource(mountID) && entry.FSType == "overlay" {
+			b.inheritedDevices[mountID] = unix.Mkdev(uint32(entry.Major), uint32(entry.Minor))
+			// A source that was cut may be another executor's.
+			if !b.hasState(mountID) && (len(b.mountsPath) <= 220 || slices.Contains(b.state.InheritedIDs, mountID)) {
+				detachDevice(entry.Mountpoint, b.inheritedDevices[mountID])
+			}
+		}
+	}
+	return err
+}
+
+func (b *Backend) hasState(mountID id.Mount) bool {
+	_, err := os.Lstat(filepath.Join(b.state.GetPath(mountID), "upper"))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// readRecord returns the zero record if a power loss dropped the attribute.
+func (b *Backend) readRecord(mountID id.Mount) (stored record, err error) {
+	var buffer [1024]byte
+	path := b.state.GetPath(mountID)
+	length, err := unix.Getxattr(path, recordAttribute, buffer[:])
+	if errors.Is(err, unix.ENODATA) {
+		return stored, nil
+	} else if err == nil {
+		err = json.Unmarshal(buffer[:length], &stored)
+	}
+	if err == nil && stored.Version != recordVersion {
+		err = fmt.Errorf("it has version %d, and this build reads version %d", stored.Version, recordVersion)
+	}
+	if err != nil {
+		return stored, fmt.Errorf("read attribute %s of %q: %w", recordAttribute, path, err)
+	}
+	return stored, nil
+}
+
+func writeRecord(directory int, stored record) error {
+	stored.Version = recordVersion
+	data, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError("set attribute "+recordAttribute, unix.Fsetxattr(directory, recordAttribute, data, 0))
+}
+
+// createDirectory creates and opens a mount's private directory.
+func (b *Backend) createDirectory(spec snapshot.Spec, stored record) (int, error) {
+	path := b.state.GetPath(spec.ID)
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return -1, err
+	}
+	directory, err := unix.Open(path, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	if err = writeRecord(directory, stored); err == nil {
+		err = errors.Join(unix.Mkdirat(directory, "work", 0o700), unix.Mkdirat(directory, "upper", 0o700))
+	}
+	if err == nil {
+		err = unix.Fchownat(directory, "upper", int(spec.UID), int(spec.GID), 0)
+	}
+	if err != nil {
+		unix.Close(directory)
+		return -1, fmt.Errorf("prepare %q: %w", path, err)
+	}
+	return directory, nil
+}
+
+// Name implements snapshot.Backend.
+func (b *Backend) Name() string { return Name }
+
+// Mount implements snapshot.Backend.
+func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
+	if b.hasState(spec.ID) {
+		return nil, fmt.Errorf("mount %s already exists", spec.ID)
+	}
+	target, err := snapshot.OpenTarget(spec.Target, spec.Caller, true)
+	if err != nil {
+		return nil, err
+	}
+	m := b.newMount(spec, target)
+	if err := m.create(ctx, spec); err != nil {
+		m.close()
+		return nil, errors.Join(err, b.state.Remove(spec.ID))
+	}
+	return m, nil
+}
+
+// Recover implements snapshot.Backend.
+func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
+	if !b.hasState(spec.ID) {
+		return nil, statedir.NewUnknownMountError(spec.ID)
+	}
+	target, err := snapshot.OpenTarget(spec.Target, spec.Caller, true)
+	if err != nil {
+		return nil, statedir.NewRecoveryError(spec.Target, err)
+	}
+	m := b.newMount(spec, target)
+	if err := m.resume(spec); err != nil {
+		m.close()
+		return nil, statedir.NewRecoveryError(spec.Target, err)
+	}
+	return m, nil
+}
+
+// RemoveUnrecovered implements snapshot.Backend.
+func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
+	var errs []error
+	for _, mountID := range b.state.InheritedIDs {
+		if keep(mountID) {
+			continue
+		}
+		upper := filepath.Join(b.state.GetPath(mountID), "upper")
+		_, isMounted := b.inheritedDevices[mountID]
+		if entries, _ := os.ReadDir(upper); b.hasState(mountID) && (len(entries) > 0 || isMounted) {
+			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "upper_directory", upper)
+		} else {
+			errs = append(errs, b.state.Remove(mountID))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// Discard implements snapshot.Backend.
+func (b *Backend) Discard(mountID id.Mount, path string) error {
+	if device, ok := b.inheritedDevices[mountID]; ok {
+		detachDevice(path, device)
+	}
+	if stored, _ := b.readRecord(mountID); stored.IsTargetCreated {
+		if target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false); err == nil {
+			target.RemoveDirectory()
+			target.Close()
+		}
+	}
+	return b.state.Remove(mountID)
+}
+
+// RetireSegment implements snapshot.Backend.
+func (b *Backend) RetireSegment(segmentPath string) { b.layers.retireSegment(segmentPath) }
+
+// Close implements snapshot.Backend.
+func (b *Backend) Close() error {
+	close(b.closing)
+	b.evictor.Wait()
+	err := b.background.builds.Wait()
+	b.layers.evict(time.Now().Add(time.Hour))
+	b.namespaces.Purge()
+	if b.safeMounts >= 0 {
+		b.background.closeMount(b.safeMounts)
+	}
+	err = errors.Join(err, b.background.teardowns.Wait())
+	b.state.Close()
+	return err
+}

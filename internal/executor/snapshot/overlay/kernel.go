@@ -1,0 +1,128 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const safeAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
+
+// createMount returns a detached mount of a new file system. Each option is "key" or "key=value".
+// run makes the call in which the kernel first accesses the file system's sources.
+func createMount(fileSystem string, options []string, attributes int, run func(func() error) error) (int, error) {
+	context, err := unix.Fsopen(fileSystem, unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, fmt.Errorf("open file system type %s: %w", fileSystem, err)
+	}
+	defer unix.Close(context)
+	for _, option := range options {
+		if key, value, ok := strings.Cut(option, "="); ok {
+			err = unix.FsconfigSetString(context, key, value)
+		} else {
+			err = unix.FsconfigSetFlag(context, key)
+		}
+		if err != nil {
+			return -1, fmt.Errorf("set %s option %q: %w%s", fileSystem, option, err, readKernelMessages(context))
+		}
+	}
+	if err := run(func() error { return unix.FsconfigCreate(context) }); err != nil {
+		return -1, fmt.Errorf("create %s file system: %w%s", fileSystem, err, readKernelMessages(context))
+	}
+	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes)
+	return mount, os.NewSyscallError("fsmount", err)
+}
+
+func runDirectly(function func() error) error { return function() }
+
+func readKernelMessages(context int) (messages string) {
+	var buffer [512]byte
+	for {
+		length, _ := unix.Read(context, buffer[:])
+		if length <= 0 {
+			return messages
+		}
+		messages += "; " + strings.TrimSpace(string(buffer[:length]))
+	}
+}
+
+// cloneMount returns a detached bind mount of a descriptor's directory.
+func cloneMount(descriptor int) (int, error) {
+	clone, err := unix.OpenTree(descriptor, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+	return clone, os.NewSyscallError("open_tree", err)
+}
+
+// reconfigure sets the flag "ro" or "rw" on a mount's superblock, and so on all of its mounts in all namespaces.
+func reconfigure(mount int, flag string) error {
+	context, err := unix.Fspick(mount, "", unix.FSPICK_CLOEXEC|unix.FSPICK_EMPTY_PATH)
+	if err != nil {
+		return os.NewSyscallError("fspick", err)
+	}
+	defer unix.Close(context)
+	if err = unix.FsconfigSetFlag(context, flag); err == nil {
+		err = unix.FsconfigReconfigure(context)
+	}
+	return os.NewSyscallError("remount "+flag, err)
+}
+
+// attachLoopDevice returns a read-only loop device over file. The kernel frees it when its last user closes it.
+func attachLoopDevice(file *os.File) (*os.File, error) {
+	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer control.Close()
+	for {
+		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
+		if err != nil {
+			return nil, os.NewSyscallError("find a free loop device", err)
+		}
+		device, err := os.Open("/dev/loop" + strconv.Itoa(number))
+		if err != nil {
+			return nil, err
+		}
+		config := unix.LoopConfig{Fd: uint32(file.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_READ_ONLY | unix.LO_FLAGS_AUTOCLEAR}}
+		if err = unix.IoctlLoopConfigure(int(device.Fd()), &config); err == nil {
+			return device, nil
+		}
+		device.Close()
+		if !errors.Is(err, unix.EBUSY) { // Another process took the device first.
+			return nil, os.NewSyscallError("configure a loop device", err)
+		}
+	}
+}
+
+// owner is the user and group of a mount's files.
+type owner struct{ uid, gid uint32 }
+
+// createUserNamespace returns a namespace that maps ID 0, which owns the files of every image, to o.
+func createUserNamespace(o owner) (*os.File, error) {
+	// Only a process can create a namespace. Tracing stops it before its first instruction, and binds it to this thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	process, err := os.StartProcess("/proc/self/exe", []string{"snapws-user-namespace"}, &os.ProcAttr{Sys: &syscall.SysProcAttr{
+		Cloneflags:  unix.CLONE_NEWUSER,
+		UidMappings: []syscall.SysProcIDMap{{HostID: int(o.uid), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: int(o.gid), Size: 1}},
+		Ptrace:      true,
+		Pdeathsig:   unix.SIGKILL,
+	}})
+	if err != nil {
+		return nil, fmt.Errorf("create a user namespace for owner %d:%d: %w", o.uid, o.gid, err)
+	}
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", process.Pid))
+	_ = process.Kill()
+	for status := unix.WaitStatus(0x7f); status.Stopped(); {
+		if _, err := unix.Wait4(process.Pid, &status, 0, nil); err != nil && !errors.Is(err, unix.EINTR) {
+			break
+		}
+	}
+	_ = process.Release()
+	return namespace, err
+}

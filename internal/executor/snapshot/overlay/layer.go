@@ -1,0 +1,131 @@
+package overlay
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
+	"github.com/quillfern/snapws/internal/manifest"
+)
+
+var imageEntriesTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "snapws_overlay_image_entries_total",
+	Help: "Entries written into EROFS images.",
+}, []string{"layer"})
+
+// layer is an EROFS image, mounted but attached nowhere, and its file is unlinked. So it needs no cleanup
+// after a crash. An overlay holds its own reference in the kernel, and outlives both the layer and this process.
+type layer struct {
+	// tree is the content of this layer together with those below it.
+	tree     manifest.Tree
+	segments []string
+	mount    int
+	// loopDevice is the image's device if loop devices are in use.
+	loopDevice     string
+	referenceCount atomic.Int32
+}
+
+func (l *layer) acquire() *layer {
+	l.referenceCount.Add(1)
+	return l
+}
+
+// isUsableFor reports whether every segment that the layer reads stays intact for as long as base is open.
+func (l *layer) isUsableFor(base snapshot.Base) bool {
+	return l != nil && !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
+}
+
+// layerFactory creates and destroys layers.
+type layerFactory struct {
+	directory string
+	// usesLoopDevices is set where the kernel cannot mount an image from a file of this file
+	// system (before 6.12, or on tmpfs), or cannot stack an overlay on a detached mount (before 6.15).
+	usesLoopDevices bool
+	background      *background
+}
+
+// createLayer returns a layer with one reference. entries turns the layers below into tree.
+func (f *layerFactory) createLayer(entries snapshot.Layer, tree manifest.Tree, locate erofs.Locator) (*layer, error) {
+	image, err := erofs.Build(entries, locate)
+	if err != nil {
+		return nil, err
+	}
+	var files []*os.File
+	defer func() {
+		for _, file := range files {
+			file.Close()
+		}
+	}()
+	// addSource returns the name under which the kernel reads file. Mount options are limited to 255 bytes.
+	addSource := func(file *os.File, err error) (string, error) {
+		if err != nil {
+			return "", err
+		}
+		if files = append(files, file); !f.usesLoopDevices {
+			return snapshot.GetDescriptorPath(int(file.Fd())), nil
+		}
+		if file, err = attachLoopDevice(file); err != nil {
+			return "", err
+		}
+		files = append(files, file)
+		return file.Name(), nil
+	}
+	source, err := addSource(f.writeImage(image))
+	if err != nil {
+		return nil, err
+	}
+	options := []string{"ro", "source=" + source}
+	for _, segment := range image.Devices {
+		device, err := addSource(os.Open(segment))
+		if err != nil {
+			return nil, err
+		}
+		options = append(options, "device="+device)
+	}
+	l := &layer{tree: tree, segments: image.Devices}
+	if f.usesLoopDevices {
+		l.loopDevice = source
+	}
+	if l.mount, err = createMount("erofs", options, safeAttributes, runDirectly); err != nil {
+		return nil, err
+	}
+	return l.acquire(), nil
+}
+
+func (f *layerFactory) writeImage(image erofs.Image) (*os.File, error) {
+	file, err := os.OpenFile(f.directory, os.O_RDWR|unix.O_TMPFILE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.Write(image.Header); err == nil {
+		_, err = file.Write(image.Body)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// openMount returns a new detached mount of the layer.
+func (f *layerFactory) openMount(l *layer) (int, error) {
+	if f.usesLoopDevices {
+		// Older kernels cannot clone a detached mount, but mounts of one block device share its superblock.
+		return createMount("erofs", []string{"ro", "source=" + l.loopDevice}, safeAttributes, runDirectly)
+	}
+	return cloneMount(l.mount)
+}
+
+func (f *layerFactory) release(layers ...*layer) {
+	for _, l := range layers {
+		if l != nil && l.referenceCount.Add(-1) == 0 {
+			f.background.closeMount(l.mount)
+		}
+	}
+}

@@ -1,0 +1,406 @@
+package overlay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+)
+
+// moveMountBeneath is MOVE_MOUNT_BENEATH, which Linux has since 6.5.
+const moveMountBeneath = 0x200
+
+type mount struct {
+	backend    *Backend
+	id         id.Mount
+	isReadOnly bool
+
+	// mutex guards the remaining fields.
+	mutex  sync.Mutex
+	record record
+	// target is nil after the mount has ended.
+	target *snapshot.Target
+	// pin is a detached clone of the mount. It does not make the mount busy, but it keeps the superblock,
+	// so that its device number is not reused and its teardown does not run inside umount(2).
+	pin     int
+	device  uint64
+	upper   int
+	scanner *snapshot.Scanner
+	// remounted is closed when the last remount to read-only has finished.
+	remounted chan struct{}
+}
+
+func (b *Backend) newMount(spec snapshot.Spec, target *snapshot.Target) *mount {
+	return &mount{backend: b, id: spec.ID, isReadOnly: spec.ReadOnly, target: target, pin: -1, upper: -1}
+}
+
+func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
+	replaced, _ := spec.Replaces.(*mount)
+	m.record.IsPending = true
+	directory, err := m.backend.createDirectory(spec, m.record)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	if err := m.openUpper(spec.Base); err != nil {
+		return err
+	}
+	overlay, err := m.backend.createOverlay(spec, directory)
+	if err != nil {
+		return err
+	}
+	if err = m.writeChanges(ctx, spec, overlay, directory); err == nil && replaced != nil {
+		err = replaced.end(ctx, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
+	} else if err == nil {
+		m.record.IsPending = false
+		err = m.attach(spec.Caller, overlay, directory)
+	}
+	return m.closeOverlay(overlay, err)
+}
+
+// closeOverlay closes the descriptor of a new overlay, which would keep it busy. After a failure that destroys the overlay.
+func (m *mount) closeOverlay(overlay int, err error) error {
+	if err != nil {
+		m.backend.background.closeMount(overlay)
+		return err
+	}
+	return unix.Close(overlay)
+}
+
+func (m *mount) openUpper(base snapshot.Base) (err error) {
+	if m.upper, err = unix.Openat(m.backend.safeMounts, m.id.String()+"/upper", unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err != nil {
+		return os.NewSyscallError("open the upper directory", err)
+	}
+	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.upper, Base: base, IsUpper: true})
+	return err
+}
+
+func (m *mount) writeChanges(ctx context.Context, spec snapshot.Spec, overlay, directory int) error {
+	if len(spec.Changes) == 0 {
+		return nil
+	}
+	if err := snapshot.WriteChanges(ctx, overlay, spec); err != nil {
+		return err
+	}
+	// The changes may have been on disk in the replaced mount, so they must be in this one.
+	return os.NewSyscallError("syncfs", unix.Syncfs(directory))
+}
+
+// attach claims the target, stores the record and publishes the overlay.
+func (m *mount) attach(caller snapshot.Credentials, overlay, directory int) error {
+	mountPoint, isCreated, err := m.target.Claim(caller)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(mountPoint)
+	m.record.IsTargetCreated = m.record.IsTargetCreated || isCreated
+	if err = writeRecord(directory, m.record); err == nil {
+		err = m.moveOnto(overlay, mountPoint, 0)
+	}
+	if err != nil && isCreated {
+		m.target.RemoveDirectory()
+	}
+	return err
+}
+
+func (m *mount) moveOnto(overlay, mountPoint, flags int) error {
+	if err := unix.MoveMount(overlay, "", mountPoint, "", flags|unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH); err != nil {
+		return snapshot.NewPathError("mount at", m.target.Path, err)
+	}
+	if err := m.adopt(overlay); err != nil {
+		_ = unix.Unmount(snapshot.GetDescriptorPath(overlay), unix.MNT_DETACH) // Recover or Discard finds it if this fails too.
+		return err
+	}
+	return nil
+}
+
+// adopt pins the attached overlay that root is open on.
+func (m *mount) adopt(root int) (err error) {
+	if m.device, _, err = statRoot(root, ""); err == nil {
+		m.pin, err = cloneMount(root)
+	}
+	return err
+}
+
+// replace ends replaced on disk, and then swaps the two mounts.
+func (m *mount) replace(replaced *mount, overlay, directory int) error {
+	m.record = record{Replaces: replaced.id, IsTargetCreated: replaced.record.IsTargetCreated}
+	err := writeRecord(directory, m.record)
+	if err == nil {
+		err = os.NewSyscallError("fsync", unix.Fsync(directory))
+	}
+	if err == nil {
+		err = m.swap(overlay, directory)
+	}
+	if err != nil {
+		return errors.Join(err, writeRecord(directory, record{IsPending: true}))
+	}
+	return nil
+}
+
+// swap puts overlay in the place of the mount at the target.
+func (m *mount) swap(overlay, directory int) error {
+	top, err := m.target.Open()
+	if err != nil {
+		return snapshot.NewPathError("open", m.target.Path, err)
+	}
+	defer unix.Close(top)
+	beneathErr := m.moveOnto(overlay, top, moveMountBeneath)
+	if err := unix.Unmount(snapshot.GetDescriptorPath(top), unix.MNT_DETACH); err != nil {
+		return snapshot.NewPathError("unmount", m.target.Path, err)
+	} else if beneathErr != nil {
+		// Without MOVE_MOUNT_BENEATH, the empty mount point shows for a moment.
+		return m.attach(snapshot.Credentials{}, overlay, directory)
+	}
+	return nil
+}
+
+func (m *mount) resume(spec snapshot.Spec) (err error) {
+	if m.record, err = m.backend.readRecord(m.id); err != nil {
+		return err
+	}
+	if err := m.openUpper(spec.Base); err != nil {
+		return err
+	}
+	device, birth, err := statRoot(m.target.Parent, m.target.Name)
+	inheritedDevice, isAttached := m.backend.inheritedDevices[m.id]
+	if isAttached = isAttached && err == nil && device == inheritedDevice; isAttached {
+		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth {
+			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: copy what you need out of the mount, then discard it")
+		}
+		if err := m.adoptTarget(); err != nil {
+			return err
+		}
+		if !spec.Lazy {
+			return m.thaw() // The earlier process may have died during an unmount.
+		}
+		// The FUSE server died with the earlier process. As far as possible, keep the old overlay off the upper directory.
+		_ = m.freeze()
+		m.releasePin()
+	}
+	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open the private directory", err)
+	}
+	defer unix.Close(directory)
+	_ = unix.Mkdirat(directory, "work", 0o700) // It exists, unless a power loss dropped it.
+	overlay, err := m.backend.createOverlay(spec, directory)
+	if err != nil {
+		return err
+	}
+	if isAttached {
+		err = m.swap(overlay, directory)
+	} else {
+		err = m.attach(spec.Caller, overlay, directory)
+	}
+	if err == nil {
+		spec.Base.MarkRemounted()
+	}
+	return m.closeOverlay(overlay, err)
+}
+
+func (m *mount) adoptTarget() error {
+	root, err := m.target.Open()
+	if err != nil {
+		return snapshot.NewPathError("open", m.target.Path, err)
+	}
+	defer unix.Close(root)
+	return m.adopt(root)
+}
+
+// statRoot returns a directory's device number and birth time. An overlay's root has the birth time of its upper directory.
+func statRoot(parent int, name string) (device uint64, birth unix.StatxTimestamp, err error) {
+	var stat unix.Statx_t
+	// AT_STATX_DONT_SYNC keeps the call away from a FUSE layer, which may be dead.
+	err = unix.Statx(parent, name, unix.AT_EMPTY_PATH|unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_DONT_SYNC, unix.STATX_BTIME, &stat)
+	return unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Btime, os.NewSyscallError("statx", err)
+}
+
+// openDevice opens the directory at path, if it is on device.
+func openDevice(path string, device uint64) (int, bool) {
+	root, err := (&snapshot.Target{Path: path}).Open()
+	if err != nil {
+		return -1, false
+	}
+	if actual, _, err := statRoot(root, ""); err != nil || actual != device {
+		unix.Close(root)
+		return -1, false
+	}
+	return root, true
+}
+
+// detachDevice detaches the mount at path, if it is a mount of device.
+func detachDevice(path string, device uint64) {
+	if root, ok := openDevice(path, device); ok {
+		if err := unix.Unmount(snapshot.GetDescriptorPath(root), unix.MNT_DETACH); err != nil {
+			slog.Warn("cannot detach an ended mount", "path", path, "error", err)
+		}
+		unix.Close(root)
+	}
+}
+
+// checkUpper returns an error unless the upper directory still exists.
+func (m *mount) checkUpper() error {
+	if m.target == nil {
+		return apierror.New(apierror.NotFound, "mount %s has ended", m.id)
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(m.upper, &stat); err != nil || stat.Nlink == 0 {
+		return apierror.New(apierror.NotFound, "the changes of %q were deleted from the executor's data directory", m.target.Path)
+	}
+	return nil
+}
+
+// checkPublished returns an error unless the target's path leads to this mount.
+func (m *mount) checkPublished() error {
+	if err := m.checkUpper(); err != nil {
+		return err
+	}
+	root, ok := openDevice(m.target.Path, m.device)
+	if !ok {
+		return m.target.NewMissingError()
+	}
+	return unix.Close(root)
+}
+
+// Capture implements snapshot.Mount.
+func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
+}
+
+// Unmount implements snapshot.Mount.
+func (m *mount) Unmount(ctx context.Context, check func(*snapshot.Capture) error) error {
+	return m.end(ctx, check, nil)
+}
+
+// end removes the mount. publishSuccessor, if not nil, takes it off the target.
+func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if publishSuccessor != nil {
+		if err := m.checkPublished(); err != nil {
+			return err
+		}
+	} else if err := m.checkUpper(); err != nil && (check != nil || m.target == nil) {
+		return err
+	}
+	if err := snapshot.RetryWhileBusy(ctx, m.checkUnused); err != nil {
+		return err
+	}
+	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
+	if err := m.scanner.Check(ctx, check); err != nil {
+		return err
+	}
+	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
+		return err
+	}
+	err := m.scanner.Check(ctx, check)
+	if err == nil && publishSuccessor != nil {
+		err = publishSuccessor()
+	}
+	if err != nil {
+		return errors.Join(err, m.thaw())
+	}
+	if publishSuccessor == nil {
+		detachDevice(m.target.Path, m.device)
+		if m.record.IsTargetCreated {
+			m.target.RemoveDirectory()
+		}
+	}
+	m.close()
+	if err := m.backend.state.Remove(m.id); err != nil {
+		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)
+	}
+	return nil
+}
+
+// checkUnused returns busy while a process or sandbox uses the mount at the target.
+func (m *mount) checkUnused() error {
+	root, ok := openDevice(m.target.Path, m.device)
+	if !ok {
+		return nil // Another program unmounted it. Freezing still finds any writer.
+	}
+	err := usage.Check(root, m.target.Path)
+	unix.Close(root)
+	// MNT_EXPIRE makes umount(2)'s test for users, but only marks an unused mount. Closing root cleared any earlier mark.
+	if err == nil && errors.Is(unix.Unmount(snapshot.GetDescriptorPath(m.target.Parent)+"/"+m.target.Name, unix.MNT_EXPIRE|unix.UMOUNT_NOFOLLOW), unix.EBUSY) {
+		return apierror.New(apierror.Busy, "%q is in use: a process has a file open or its working directory there, or a file system is mounted inside", m.target.Path)
+	}
+	return err
+}
+
+// freeze makes the overlay read-only in every namespace, or returns busy if a file is open for writing.
+//
+// The kernel first refuses new writers, and then syncs the whole upper file system, which can
+// take seconds. So the remount runs in the background, and freeze returns once writes are refused.
+func (m *mount) freeze() error {
+	if m.isReadOnly {
+		return nil
+	}
+	var err error
+	pin, remounted := m.pin, make(chan struct{})
+	m.remounted = remounted
+	m.backend.background.teardowns.Go(func() error {
+		defer close(remounted)
+		err = reconfigure(pin, "ro")
+		return nil
+	})
+	invalidName := strings.Repeat("x", manifest.MaxNameBytes+1)
+	for delay := 50 * time.Microsecond; ; delay = min(2*delay, 5*time.Millisecond) {
+		select {
+		case <-remounted:
+			if errors.Is(err, unix.EBUSY) {
+				return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
+			}
+			return err
+		case <-time.After(delay):
+			if errors.Is(unix.Unlinkat(pin, invalidName, 0), unix.EROFS) {
+				return nil
+			}
+		}
+	}
+}
+
+func (m *mount) thaw() error {
+	if m.isReadOnly {
+		return nil
+	}
+	if m.remounted != nil {
+		<-m.remounted
+	}
+	return reconfigure(m.pin, "rw")
+}
+
+func (m *mount) releasePin() {
+	if pin, remounted := m.pin, m.remounted; pin >= 0 {
+		m.backend.background.teardowns.Go(func() error {
+			if remounted != nil {
+				<-remounted
+			}
+			return unix.Close(pin)
+		})
+	}
+	m.pin, m.remounted = -1, nil
+}
+
+func (m *mount) close() {
+	m.releasePin()
+	if m.upper >= 0 {
+		unix.Close(m.upper)
+	}
+	m.target.Close()
+	m.target = nil
+}

@@ -1,0 +1,327 @@
+package plaincopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
+	"github.com/quillfern/snapws/internal/id"
+)
+
+// syncDelay spares the disk the copies of runs that end at once.
+const syncDelay = 3 * time.Second
+
+type mount struct {
+	backend *Backend
+	id      id.Mount
+
+	// mutex guards the remaining fields.
+	mutex  sync.Mutex
+	record record
+	// target is nil after the mount has ended.
+	target  *snapshot.Target
+	root    int
+	scanner *snapshot.Scanner
+	ended   chan struct{}
+}
+
+func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
+	replaced, _ := spec.Replaces.(*mount)
+	if replaced != nil {
+		replaced.mutex.Lock()
+		m.record.Covered, m.record.Replaces = replaced.record.Covered, replaced.id
+		err := replaced.checkUnused(ctx)
+		replaced.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	} else if err := m.claimTarget(spec.Caller); err != nil {
+		return err
+	}
+	if err := m.populate(ctx, spec); err != nil {
+		return err
+	}
+	if replaced == nil {
+		// Renaming replaces only an empty directory.
+		return m.rename(getScratchName(m.id), m.target.Name, 0)
+	}
+	// The changes may have been on disk in the replaced mount, so they must be in this one.
+	if err := unix.Syncfs(m.root); err != nil {
+		return os.NewSyscallError("syncfs", err)
+	}
+	m.record.UnsyncedBoot = ""
+	if err := m.backend.writeRecord(m.id, m.record); err != nil {
+		return err
+	}
+	return replaced.end(ctx, spec.CheckReplaced, func() error { return m.rename(getScratchName(m.id), m.target.Name, unix.RENAME_NOREPLACE) })
+}
+
+// claimTarget checks the target, and leaves it as it was.
+func (m *mount) claimTarget(caller snapshot.Credentials) error {
+	directory, isCreated, err := m.target.Claim(caller)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	if isCreated {
+		m.target.RemoveDirectory()
+		return nil
+	}
+	var stat unix.Statx_t
+	if err := unix.Statx(directory, "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &stat); err != nil {
+		return os.NewSyscallError("statx", err)
+	}
+	if stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		return apierror.New(apierror.InvalidArgument, "the copy backend cannot replace the mount point %q: use a directory below it", m.target.Path)
+	}
+	m.record.Covered = &ownership{UID: stat.Uid, GID: stat.Gid, Mode: uint32(stat.Mode) &^ unix.S_IFMT}
+	return nil
+}
+
+func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
+	err := unix.Mkdirat(m.target.Parent, getScratchName(m.id), 0o700)
+	if err == nil {
+		err = m.openRoot(getScratchName(m.id), spec.Base)
+	}
+	var stat unix.Stat_t
+	if err == nil {
+		err = unix.Fstat(m.root, &stat)
+	}
+	if err == nil && int(stat.Uid) != os.Geteuid() {
+		err = unix.EPERM // Another user swapped the directory.
+	}
+	if err == nil {
+		// These keep the parent's group and default ACL from spreading into the snapshot.
+		_ = unix.Fremovexattr(m.root, "system.posix_acl_default")
+		err = errors.Join(unix.Fchmod(m.root, 0o700), unix.Fchown(m.root, -1, os.Getegid()))
+	}
+	if err == nil {
+		m.record.Identity, err = snapshot.GetIdentity(m.root, "")
+	}
+	if err != nil {
+		return snapshot.NewPathError("create a directory beside", m.target.Path, err)
+	}
+	if err := m.backend.writeRecord(m.id, m.record); err != nil {
+		return err
+	}
+	if err := m.scanner.Populate(ctx, spec); err != nil {
+		return err
+	}
+	owner := ownership{UID: spec.UID, GID: spec.GID, Mode: 0o700}
+	if spec.ReadOnly {
+		owner.Mode = 0o500
+	}
+	if err := owner.apply(m.root); err != nil {
+		return snapshot.NewPathError("set the owner of", m.target.Path, err)
+	}
+	return nil
+}
+
+func (o ownership) apply(directory int) error {
+	return errors.Join(unix.Fchown(directory, int(o.UID), int(o.GID)), unix.Fchmod(directory, o.Mode))
+}
+
+func openDirectory(parent int, name string) (int, error) {
+	return unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+}
+
+func (m *mount) openRoot(name string, base snapshot.Base) (err error) {
+	if m.root, err = openDirectory(m.target.Parent, name); err == nil {
+		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.root, Base: base})
+	}
+	return err
+}
+
+func (m *mount) resume(spec snapshot.Spec) error {
+	if m.hasName(getHiddenName(m.id)) {
+		if err := m.rename(getHiddenName(m.id), m.target.Name, unix.RENAME_NOREPLACE); err != nil {
+			return err
+		}
+	}
+	if m.record.UnsyncedBoot != "" && m.record.UnsyncedBoot != m.backend.bootID {
+		return errors.New("the machine stopped before the snapshot was on disk, so lost data cannot be told from changes: copy what you need out of the directory, then discard the mount")
+	}
+	err := m.openRoot(m.target.Name, spec.Base)
+	if identity, _ := snapshot.GetIdentity(m.root, ""); errors.Is(err, unix.ENOENT) || err == nil && identity != m.record.Identity {
+		return m.target.NewMissingError()
+	}
+	return err
+}
+
+// startSync flushes the copy in the background. Until then, a power loss can
+// truncate files that the run never touched, which a capture would take for changes.
+func (m *mount) startSync() {
+	if m.record.UnsyncedBoot == "" {
+		return
+	}
+	ended := make(chan struct{})
+	m.ended = ended
+	m.backend.syncs.Go(func() {
+		select {
+		case <-ended:
+			return
+		case <-m.backend.closing:
+		case <-time.After(syncDelay):
+		}
+		if err := m.sync(); err != nil {
+			slog.Warn("cannot flush a mount", "mount", m.id, "error", err)
+		}
+	})
+}
+
+func (m *mount) sync() error {
+	m.mutex.Lock()
+	root, err := unix.FcntlInt(uintptr(m.root), unix.F_DUPFD_CLOEXEC, 0)
+	m.mutex.Unlock()
+	if err == nil {
+		err = unix.Syncfs(root)
+		unix.Close(root)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.target == nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	m.record.UnsyncedBoot = ""
+	return m.backend.writeRecord(m.id, m.record)
+}
+
+func (m *mount) hasName(name string) bool {
+	identity, err := snapshot.GetIdentity(m.target.Parent, name)
+	return err == nil && identity == m.record.Identity
+}
+
+func (m *mount) rename(from, to string, flags uint) error {
+	if err := unix.Renameat2(m.target.Parent, from, m.target.Parent, to, flags); err != nil {
+		return snapshot.NewPathError(fmt.Sprintf("rename %q to", from), filepath.Join(filepath.Dir(m.target.Path), to), err)
+	}
+	return nil
+}
+
+// checkPublished returns an error unless the target's path leads to this mount's directory.
+func (m *mount) checkPublished() error {
+	if m.target == nil {
+		return apierror.New(apierror.NotFound, "mount %s has ended", m.id)
+	}
+	directory, err := m.target.Open()
+	if err != nil {
+		return m.target.NewMissingError()
+	}
+	defer unix.Close(directory)
+	if identity, err := snapshot.GetIdentity(directory, ""); err != nil || identity != m.record.Identity {
+		return m.target.NewMissingError()
+	}
+	return nil
+}
+
+func (m *mount) checkUnused(ctx context.Context) error {
+	if err := m.checkPublished(); err != nil {
+		return err
+	}
+	return snapshot.RetryWhileBusy(ctx, func() error { return usage.Check(m.root, m.target.Path) })
+}
+
+// Capture implements snapshot.Mount.
+func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
+}
+
+// Unmount implements snapshot.Mount.
+func (m *mount) Unmount(ctx context.Context, check func(*snapshot.Capture) error) error {
+	return m.end(ctx, check, nil)
+}
+
+// end removes the mount. publishSuccessor, if not nil, is the last step that can prevent that.
+func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.target != nil && check == nil && publishSuccessor == nil && m.checkPublished() != nil {
+		return m.remove()
+	}
+	// Hiding the directory disturbs its users, so first check that it is likely to succeed.
+	if err := m.checkUnused(ctx); err != nil {
+		return err
+	}
+	if err := m.scanner.Check(ctx, check); err != nil {
+		return err
+	}
+	hiddenName := getHiddenName(m.id)
+	if err := m.rename(m.target.Name, hiddenName, unix.RENAME_NOREPLACE); err != nil {
+		return err
+	}
+	err := snapshot.RetryWhileBusy(ctx, func() error { return usage.Check(m.root, filepath.Join(filepath.Dir(m.target.Path), hiddenName)) })
+	if err == nil {
+		err = m.scanner.Check(ctx, check)
+	}
+	if err == nil && publishSuccessor != nil {
+		err = publishSuccessor()
+	}
+	if err != nil {
+		return errors.Join(err, m.rename(hiddenName, m.target.Name, unix.RENAME_NOREPLACE))
+	}
+	if err := m.remove(); err != nil {
+		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)
+	}
+	return nil
+}
+
+// remove deletes the directory under whichever name it has, and then the record.
+func (m *mount) remove() error {
+	defer m.close()
+	scratchName := getScratchName(m.id)
+	for _, name := range []string{getHiddenName(m.id), m.target.Name} {
+		if m.hasName(name) {
+			if err := m.rename(name, scratchName, 0); err != nil {
+				return err
+			}
+			m.restoreCovered()
+		}
+	}
+	if m.hasName(scratchName) && m.backend.state.MoveToTrash(m.target.Parent, scratchName) != nil {
+		if err := snapshot.RemoveTree(m.target.Parent, scratchName); err != nil {
+			return snapshot.NewPathError("delete the copy beside", m.target.Path, err)
+		}
+	}
+	return m.backend.state.Remove(m.id)
+}
+
+// restoreCovered puts back the empty directory that the mount replaced, as far as this process may.
+func (m *mount) restoreCovered() {
+	if m.record.Covered == nil || unix.Mkdirat(m.target.Parent, m.target.Name, 0o700) != nil {
+		return
+	}
+	directory, err := openDirectory(m.target.Parent, m.target.Name)
+	if err != nil {
+		return
+	}
+	defer unix.Close(directory)
+	var stat unix.Stat_t
+	if unix.Fstat(directory, &stat) == nil && int(stat.Uid) == os.Geteuid() && snapshot.IsEmptyDirectory(directory) {
+		_ = m.record.Covered.apply(directory)
+	}
+}
+
+func (m *mount) close() {
+	if m.root >= 0 {
+		unix.Close(m.root)
+	}
+	if m.ended != nil {
+		close(m.ended)
+	}
+	m.target.Close()
+	m.target, m.root = nil, -1
+}
