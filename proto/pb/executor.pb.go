@@ -685,10 +685,12 @@ func (x *GetStatusRequest) GetDirectory() []byte {
 }
 
 type GetStatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Changes       []*PathChange          `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	Skipped       []*SkippedPath         `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Changes    []*PathChange          `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Skipped    []*SkippedPath         `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// As in MountInfo.
+	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *GetStatusResponse) GetSkipped() []*SkippedPath {
 		return x.Skipped
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 type CommitRequest struct {
@@ -2103,13 +2112,14 @@ const file_executor_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
 	"\x10GetStatusRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\x96\x01\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\xb0\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
-	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"\x88\x03\n" +
+	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x88\x03\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +

@@ -1,0 +1,110 @@
+package mountstore
+
+import (
+	"flag"
+	"os"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const fixtureDirectory = "testdata/version1"
+
+var writeFixture = flag.Bool("write-fixture", false, "create "+fixtureDirectory)
+
+func openStore(t *testing.T, filesystem vfs.FS, directory string) *Store {
+	store, err := Open(filesystem, directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
+
+func loadAfterPowerLoss(t *testing.T, filesystem *vfs.MemFS) []*Mount {
+	mounts, err := openStore(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), "state").Load()
+	require.NoError(t, err)
+	return mounts
+}
+
+func newUpdate() Update {
+	return Update{
+		State:      &pb.CommitState{LastGeneration: 7, Pending: &pb.PendingCommit{Command: &pb.Command{RequestKey: "second"}}},
+		SavedPaths: []*pb.SavedPath{{Entry: &pb.Entry{Path: []byte("notes\xff")}, Diverged: true, Content: []byte("ancestor")}},
+		RequestKey: "first", Response: &pb.CommitResponse{Generation: 7},
+	}
+}
+
+func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	store, mountID := openStore(t, filesystem, "state"), id.New[id.Mount]()
+	require.NoError(t, store.Add(mountID, &pb.LocalMount{Generation: 3}))
+	require.Len(t, loadAfterPowerLoss(t, filesystem), 1)
+
+	require.NoError(t, store.Apply(mountID, newUpdate(), Synced))
+	require.NotNil(t, loadAfterPowerLoss(t, filesystem)[0].CommitState.GetPending())
+
+	require.NoError(t, store.Apply(mountID, Update{State: &pb.CommitState{LastGeneration: 8}}, Deferred))
+	require.NoError(t, store.Sync())
+	require.EqualValues(t, 8, loadAfterPowerLoss(t, filesystem)[0].CommitState.GetLastGeneration())
+
+	require.NoError(t, store.Delete(mountID))
+	require.Empty(t, loadAfterPowerLoss(t, filesystem))
+	content, err := store.GetContent(mountID, "notes\xff")
+	require.NoError(t, err)
+	require.Nil(t, content)
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	filesystem := vfs.NewMem()
+	store, err := Open(filesystem, "state")
+	require.NoError(t, err)
+	require.NoError(t, store.database.Set([]byte(versionKey), []byte("2"), pebble.Sync))
+	require.NoError(t, store.Close())
+	_, err = Open(filesystem, "state")
+	require.ErrorContains(t, err, `format version "2"`)
+}
+
+func TestAnotherClusterIsRefused(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), "state")
+	require.NoError(t, store.BindToCluster("first"))
+	require.NoError(t, store.BindToCluster("first"))
+	require.ErrorContains(t, store.BindToCluster("second"), "belongs to cluster first")
+}
+
+func TestFixtureOpens(t *testing.T) {
+	mountID := id.Mount{1}
+	if *writeFixture {
+		store, err := Open(vfs.Default, fixtureDirectory)
+		require.NoError(t, err)
+		require.NoError(t, store.Add(mountID, &pb.LocalMount{Directory: []byte("/runs/a"), Generation: 3}))
+		require.NoError(t, store.Apply(mountID, newUpdate(), Synced))
+		require.NoError(t, store.Close())
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
+	store := openStore(t, vfs.Default, directory)
+	mounts, err := store.Load()
+	require.NoError(t, err)
+	require.Len(t, mounts, 1)
+	require.Equal(t, "/runs/a", string(mounts[0].Record.GetDirectory()))
+	require.Equal(t, "second", mounts[0].CommitState.GetPending().GetCommand().GetRequestKey())
+	require.True(t, mounts[0].SavedPaths[0].GetDiverged())
+	content, err := store.GetContent(mountID, "notes\xff")
+	require.NoError(t, err)
+	require.Equal(t, "ancestor", string(content))
+	response, err := store.GetResponse(mountID, "first")
+	require.NoError(t, err)
+	require.EqualValues(t, 7, response.GetGeneration())
+}
+
+func FuzzDecodeRow(f *testing.F) {
+	f.Add(makeKey(id.Mount{}, tagSavedPath, "a"), []byte{})
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		mounts, err := decodeRow([]*Mount{{CommitState: &pb.CommitState{}}}, key, value)
+		require.True(t, err != nil || len(mounts) > 0)
+	})
+}

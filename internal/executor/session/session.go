@@ -1,0 +1,179 @@
+// Package session keeps an executor's lease in storage alive, and releases the
+// pins, stages and recorded results that the executor no longer needs.
+package session
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxRenewalInterval bounds how long an abandoned pin or stage stays in storage.
+	maxRenewalInterval = time.Minute
+	renewalsPerLease   = 4
+	retryInterval      = time.Second
+	submitTimeout      = 10 * time.Second
+	// closeDelay collects the mounts that one log entry closes.
+	closeDelay = 20 * time.Millisecond
+	// maxQueuedCloses bounds the queue. The next renewal releases the pins that did not fit.
+	maxQueuedCloses = 1024
+)
+
+// Storage is the part of the storage client that a Session uses.
+type Storage interface {
+	Submit(context.Context, *pb.Command) (*pb.Result, error)
+	GetObservedIndex() uint64
+}
+
+// Session tracks the mount, stage and request IDs that are in use.
+//
+// An ID is held before any command names it, and a renewal reads the observed log index before it
+// lists the held IDs. So whatever storage recorded up to that index and is not listed was released.
+type Session struct {
+	storage Storage
+	// syncState makes the state that justifies each release durable.
+	syncState func() error
+	closes    chan id.Mount
+	renewals  chan struct{}
+
+	mutex sync.Mutex
+	// held maps each held ID to the last log index at which storage had no pin for it, or 0.
+	held map[[id.Size]byte]uint64
+}
+
+// New returns a Session. The caller holds all recovered IDs before it calls Run.
+func New(storage Storage, syncState func() error) *Session {
+	return &Session{
+		storage: storage, syncState: syncState, held: map[[id.Size]byte]uint64{},
+		closes: make(chan id.Mount, maxQueuedCloses), renewals: make(chan struct{}, 1),
+	}
+}
+
+// Hold keeps a pin, a stage or a recorded result alive until Release.
+func (s *Session) Hold(liveID [id.Size]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.held[liveID] = 0
+}
+
+// Release lets the next renewal drop what Hold kept.
+func (s *Session) Release(liveID [id.Size]byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.held, liveID)
+}
+
+// CloseMount releases a pin in the background. No durable record may still name it.
+func (s *Session) CloseMount(mountID id.Mount) {
+	s.Release(mountID)
+	select {
+	case s.closes <- mountID:
+	default:
+		s.RenewSoon()
+	}
+}
+
+// RenewSoon starts a renewal without waiting for the interval.
+func (s *Session) RenewSoon() {
+	select {
+	case s.renewals <- struct{}{}:
+	default:
+	}
+}
+
+// IsExpired reports whether storage said that the pin made at openedIndex no longer exists.
+func (s *Session) IsExpired(mountID id.Mount, openedIndex uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.held[mountID] > openedIndex
+}
+
+// Run renews the lease and closes mounts until ctx ends.
+func (s *Session) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		for s.sendCloses(ctx) {
+		}
+	})
+	for ctx.Err() == nil {
+		interval := retryInterval
+		if leaseTTL, err := s.renew(ctx); err == nil && leaseTTL > 0 {
+			interval = min(leaseTTL/renewalsPerLease, maxRenewalInterval)
+		} else if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot renew the session", "error", err)
+		}
+		// The jitter spreads the renewals of executors that started together.
+		select {
+		case <-ctx.Done():
+		case <-s.renewals:
+		case <-time.After(interval/2 + rand.N(interval/2+1)):
+		}
+	}
+}
+
+func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error) {
+	renewal := &pb.RenewSession{ObservedIndex: s.storage.GetObservedIndex()}
+	s.mutex.Lock()
+	for liveID := range s.held {
+		renewal.LiveIds = append(renewal.LiveIds, liveID[:])
+	}
+	s.mutex.Unlock()
+	if err := s.syncState(); err != nil {
+		return 0, err
+	}
+	result, err := s.submit(ctx, &pb.Command{Operation: &pb.Command_RenewSession{RenewSession: renewal}})
+	if err != nil {
+		return 0, err
+	}
+	if renewal.GetObservedIndex() == 0 {
+		s.RenewSoon() // The first renewal of a process had no index, so it released nothing.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, data := range result.GetExpiredMountIds() {
+		if mountID, err := id.FromBytes[id.Mount](data); err == nil {
+			if _, held := s.held[mountID]; held {
+				s.held[mountID] = result.GetIndex()
+			}
+		}
+	}
+	return time.Duration(result.GetLeaseTtlNs()), nil
+}
+
+// sendCloses sends the next batch of closed mounts. It returns false when ctx ends.
+func (s *Session) sendCloses(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case mountID := <-s.closes:
+		time.Sleep(closeDelay)
+		batch := &pb.CloseMounts{MountIds: [][]byte{mountID.Bytes()}}
+		for range min(len(s.closes), maxQueuedCloses-1) {
+			batch.MountIds = append(batch.MountIds, (<-s.closes).Bytes())
+		}
+		if _, err := s.submit(ctx, &pb.Command{Operation: &pb.Command_CloseMounts{CloseMounts: batch}}); err != nil {
+			s.RenewSoon()
+		}
+		return true
+	}
+}
+
+// WaitForCloses gives other executors the time to send their queued closes, and releases every pin that this one no longer holds.
+func (s *Session) WaitForCloses(ctx context.Context) error {
+	time.Sleep(2 * closeDelay)
+	_, err := s.renew(ctx)
+	return err
+}
+
+func (s *Session) submit(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	return s.storage.Submit(ctx, command)
+}

@@ -1,0 +1,76 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const leaseTTL = 8 * time.Second
+
+// fakeStorage has no pins, so it reports every listed ID as expired.
+type fakeStorage struct {
+	mutex    sync.Mutex
+	commands []*pb.Command
+}
+
+func (f *fakeStorage) GetObservedIndex() uint64 { return uint64(len(f.listCommands())) }
+
+func (f *fakeStorage) Submit(_ context.Context, command *pb.Command) (*pb.Result, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.commands = append(f.commands, command)
+	return &pb.Result{Index: uint64(len(f.commands)), LeaseTtlNs: int64(leaseTTL), ExpiredMountIds: command.GetRenewSession().GetLiveIds()}, nil
+}
+
+func (f *fakeStorage) listCommands() []*pb.Command {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.commands
+}
+
+func TestRenewalsListHeldIDsAndClosesAreBatched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storage := &fakeStorage{}
+		s := New(storage, func() error { return nil })
+		kept := id.New[id.Mount]()
+		s.Hold(kept)
+		go s.Run(t.Context())
+		for range 100 {
+			closed := id.New[id.Mount]()
+			s.Hold(closed)
+			s.CloseMount(closed)
+		}
+		time.Sleep(leaseTTL)
+		var closeCount, renewalCount int
+		var last *pb.RenewSession
+		for _, command := range storage.listCommands() {
+			if closing := command.GetCloseMounts(); closing != nil {
+				closeCount++
+				require.Len(t, closing.GetMountIds(), 100)
+			} else {
+				renewalCount, last = renewalCount+1, command.GetRenewSession()
+			}
+		}
+		require.Equal(t, 1, closeCount)
+		require.GreaterOrEqual(t, renewalCount, renewalsPerLease)
+		require.Equal(t, [][]byte{kept.Bytes()}, last.GetLiveIds())
+		require.True(t, s.IsExpired(kept, 1))
+		require.False(t, s.IsExpired(kept, 1000), "a pin that was opened after the renewal")
+	})
+}
+
+func TestNothingIsAcknowledgedBeforeTheStateIsDurable(t *testing.T) {
+	storage, failure := &fakeStorage{}, errors.New("sync failed")
+	_, err := New(storage, func() error { return failure }).renew(t.Context())
+	require.ErrorIs(t, err, failure)
+	require.Empty(t, storage.listCommands())
+}
