@@ -1,0 +1,267 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// CaptureFunc captures the content of a mount. The caller closes the capture.
+type CaptureFunc func(context.Context) (*snapshot.Capture, error)
+
+// Commit saves the mount's changes as one generation. The caller has resolved the pending commit.
+func (l *Ledger) Commit(ctx context.Context, request *pb.CommitRequest, capture CaptureFunc) (*pb.CommitResponse, error) {
+	key := request.GetRequestKey()
+	earlier := l.state.GetUnreported()
+	if key != "" && key != earlier.GetRequestKey() {
+		earlier = nil
+	}
+	refusal := apierror.FromProto(earlier.GetError())
+	willMerge := request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE && apierror.HasCode(refusal, apierror.Conflict)
+	if refusal != nil && !willMerge || key != "" && earlier.GetResponse() != nil {
+		return l.reportOutcome(earlier)
+	}
+	if key != "" {
+		if response, err := l.store.GetResponse(l.mountID, key); response != nil || err != nil {
+			return response, err
+		}
+	}
+	response, err := l.commitCapture(ctx, request, capture)
+	switch {
+	case earlier.GetResponse() == nil:
+	case err != nil:
+		err = fmt.Errorf("the earlier commit was accepted as generation %d, but later changes are not saved: %w", earlier.GetResponse().GetGeneration(), err)
+	case !response.GetChanged():
+		return l.reportOutcome(earlier)
+	}
+	return response, err
+}
+
+// reportOutcome returns the result of a commit that its own caller never received, once.
+func (l *Ledger) reportOutcome(outcome *pb.CommitOutcome) (*pb.CommitResponse, error) {
+	if err := l.update(mountstore.Update{State: l.newState()}, mountstore.Deferred); err != nil {
+		return nil, l.newUnknownError(err)
+	}
+	return outcome.GetResponse(), l.explainRefusal(apierror.FromProto(outcome.GetError()))
+}
+
+// commit is one call of Commit that has changes.
+type commit struct {
+	*Ledger
+	request       *pb.CommitRequest
+	capture       *snapshot.Capture
+	changes       []change
+	skipped       []*pb.SkippedPath
+	preconditions []*pb.Precondition
+	uploader      *uploader
+	attemptCount  uint32
+}
+
+// proposal is what one attempt writes, and what its acceptance saves.
+type proposal struct {
+	writes     []write
+	savedPaths []*pb.SavedPath
+	skipped    []*pb.SkippedPath
+	read       snapshot.ChunkReader
+}
+
+func (l *Ledger) commitCapture(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+	capture, err := captureMount(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer capture.Close()
+	c := &commit{Ledger: l, request: request, capture: capture, uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
+	if c.changes, c.skipped, err = l.findSavableChanges(ctx, capture); err != nil {
+		return nil, err
+	}
+	if len(c.changes) == 0 {
+		return c.finishUnchanged(ctx, &proposal{})
+	}
+	if err := l.checkBase(c.changes); err != nil {
+		return nil, err
+	}
+	c.addDivergedParents()
+	c.addPreconditions()
+	c.addSources()
+	defer func() {
+		if !l.HasPending() {
+			c.uploader.releaseStage()
+		}
+	}()
+	var response *pb.CommitResponse
+	if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {
+		response, err = c.attempt(ctx, c.newVerbatimProposal(), request.GetReservationId())
+	} else {
+		response, err = c.mergeUntilAccepted(ctx)
+	}
+	return response, l.explainRefusal(err)
+}
+
+// addDivergedParents writes again each skipped directory that gains an entry, because storage may not have it.
+func (c *commit) addDivergedParents() {
+	parents := map[string]bool{}
+	for _, change := range c.changes {
+		for parent := range manifest.Ancestors(change.after.Path) {
+			if !change.after.Exists() || !c.saved[parent].diverged {
+				break
+			}
+			if _, isChanged := c.findChange(parent); !isChanged {
+				parents[parent] = true
+			}
+		}
+	}
+	for parent := range parents {
+		c.changes = append(c.changes, change{before: manifest.Entry{Path: parent}, after: c.capture.Tree.Get(parent)})
+	}
+	if len(parents) > 0 {
+		slices.SortFunc(c.changes, func(a, b change) int { return cmp.Compare(a.after.Path, b.after.Path) })
+	}
+}
+
+// addPreconditions adds the caller's preconditions and one for each root of each changed atomic group.
+func (c *commit) addPreconditions() {
+	paths := map[string]bool{}
+	for _, path := range c.request.GetRequireUnchanged() {
+		paths[string(path)] = true
+	}
+	for _, change := range c.changes {
+		for _, root := range change.group {
+			paths[root] = true
+		}
+	}
+	if c.request.GetRequireHead() || paths[""] {
+		paths = map[string]bool{"": true}
+	}
+	for _, path := range sortKeys(paths) {
+		c.preconditions = append(c.preconditions, &pb.Precondition{Path: []byte(path), BaseGeneration: c.record.GetGeneration()})
+	}
+}
+
+// addSources finds the chunks that storage has already. The old content of the changed paths covers renames,
+// mode changes and edits. Copies need a scan of the base, which is done only if it costs less than the upload.
+func (c *commit) addSources() {
+	const scannedEntriesPerChunk = 4096
+	base := c.base.Tree()
+	for _, change := range c.changes {
+		path := change.after.Path
+		if saved, ok := c.saved[path]; ok && !saved.diverged && saved.baseGeneration != 0 {
+			c.uploader.addSource(saved.baseGeneration, saved.entry)
+		}
+		c.uploader.addSource(c.getGeneration(), base.Get(path))
+	}
+	isMissing, missingBytes := map[chunk.Hash]bool{}, 0
+	for _, change := range c.changes {
+		for _, ref := range change.after.AllChunks() {
+			if c.uploader.sources[ref.Hash] == nil {
+				isMissing[ref.Hash], missingBytes = true, missingBytes+ref.Size
+			}
+		}
+	}
+	if missingBytes <= manifest.MaxInlineBytes || base.Len() > missingBytes/chunk.MaxSize*scannedEntriesPerChunk {
+		return
+	}
+	for entry := range base.All() {
+		if slices.ContainsFunc(entry.Chunks, func(hash chunk.Hash) bool { return isMissing[hash] }) {
+			c.uploader.addSource(c.getGeneration(), entry)
+		}
+	}
+}
+
+func (c *commit) newVerbatimProposal() *proposal {
+	p := &proposal{read: c.capture.ReadChunk}
+	for _, change := range c.changes {
+		p.writes = append(p.writes, write{entry: change.after, baseGeneration: c.getBaseGeneration(change.after.Path)})
+		p.savedPaths = append(p.savedPaths, &pb.SavedPath{Entry: change.after.ToProto()})
+	}
+	return p
+}
+
+// attempt has storage judge one delta.
+func (c *commit) attempt(ctx context.Context, p *proposal, reservationID []byte) (*pb.CommitResponse, error) {
+	response, err := retryExpired(func() (*pb.CommitResponse, error) {
+		response, err := c.sendProposal(ctx, p, reservationID)
+		if apierror.HasCode(err, apierror.UploadExpired) {
+			clear(c.uploader.uploaded)
+		}
+		return response, err
+	})
+	if err == nil {
+		commitAttempts.WithLabelValues("accepted").Inc()
+		c.markReservationEnded(reservationID)
+	} else if apierror.HasCode(err, apierror.Conflict) {
+		commitAttempts.WithLabelValues("conflict").Inc()
+		c.markReservationEnded(reservationID)
+	}
+	c.attemptCount++
+	return response, err
+}
+
+func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []byte) (*pb.CommitResponse, error) {
+	payload, err := c.uploader.buildPayload(ctx, p.writes, p.read)
+	if err != nil {
+		return nil, err
+	}
+	command := c.storage.NewCommand()
+	command.RequestKey = c.request.GetRequestKey()
+	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
+		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: c.preconditions,
+		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: reservationID,
+		Provisional: c.request.GetProvisional() || c.request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE,
+	}}
+	response := c.newResponse(p)
+	response.Changed, response.Attempts = true, c.attemptCount+1
+	return c.send(ctx, &pb.PendingCommit{Command: command, SavedPaths: p.savedPaths, Response: response})
+}
+
+func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
+	return &pb.CommitResponse{
+		Workspace: c.record.GetWorkspace().GetName(), Generation: cmp.Or(c.state.GetLastGeneration(), c.record.GetGeneration()),
+		Attempts: c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
+	}
+}
+
+// finishUnchanged ends a commit that has nothing to write.
+func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
+	key := c.request.GetRequestKey()
+	if key != "" && !c.record.GetReadOnly() {
+		// Another mount may have used the key.
+		result, err := c.lookUpRequest(ctx, &pb.Command{RequestKey: key, Operation: &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: c.workspaceID.Bytes()}}})
+		if err != nil {
+			return nil, c.explainRefusal(err)
+		} else if result != nil {
+			return c.newReplayedResponse(result), nil
+		}
+	}
+	response := c.newResponse(p)
+	if key == "" && len(p.savedPaths) == 0 {
+		return response, nil
+	}
+	return response, c.update(mountstore.Update{State: c.state, SavedPaths: p.savedPaths, RequestKey: key, Response: response}, mountstore.Synced)
+}
+
+// lookUpRequest returns the result that storage recorded under the command's request key, or nil. A refusal is an error.
+func (w *Writer) lookUpRequest(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	response, err := Read(ctx, w, pbconnect.StorageServiceClient.LookupRequest, &pb.LookupRequestRequest{Command: command})
+	if err != nil {
+		return nil, err
+	}
+	return response.GetResult(), apierror.FromProto(response.GetResult().GetError())
+}
+
+// Read calls a read method of any storage node.
+func Read[Request, Response any](ctx context.Context, w *Writer, method func(pbconnect.StorageServiceClient, context.Context, Request) (Response, error), request Request) (Response, error) {
+	return storageclient.Read(ctx, w.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (Response, error) {
+		return method(client, ctx, request)
+	})
+}

@@ -1,0 +1,123 @@
+package writeback
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	// MaxReservedPaths bounds the paths of one Reserve or ReadEntries request.
+	MaxReservedPaths = manifest.MaxBatchChanges
+	// maxHeadInlineBytes bounds the file content that comes with the reserved entries.
+	maxHeadInlineBytes = 4 << 20
+)
+
+// headEntry is a path as storage had it at readGeneration.
+type headEntry struct {
+	entry                             manifest.Entry
+	changedGeneration, readGeneration manifest.Generation
+	author                            string
+}
+
+// headReading is what a writer has learned about the head, from one or more responses.
+type headReading struct {
+	entries map[string]headEntry
+	chunks  map[chunk.Hash][]byte
+	// The oldest and newest heads among the responses, and the newest log index.
+	firstGeneration, lastGeneration manifest.Generation
+	index                           uint64
+}
+
+func (l *Ledger) newEntriesRequest(paths []string) *pb.ReadEntriesRequest {
+	request := &pb.ReadEntriesRequest{MinIndex: l.getMinIndex(), WorkspaceId: l.workspaceID.Bytes()}
+	for _, path := range paths {
+		request.Paths = append(request.Paths, []byte(path))
+	}
+	return request
+}
+
+// readHead reads the current entries of paths.
+func (l *Ledger) readHead(ctx context.Context, paths []string) (*headReading, error) {
+	head := &headReading{entries: map[string]headEntry{}, chunks: map[chunk.Hash][]byte{}}
+	for page := range slices.Chunk(paths, MaxReservedPaths) {
+		request := l.newEntriesRequest(page)
+		request.MinIndex = 0
+		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadEntries, request)
+		if err == nil {
+			err = head.add(response)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return head, nil
+}
+
+func (h *headReading) add(response *pb.ReadEntriesResponse) error {
+	h.lastGeneration, h.index = manifest.Generation(response.GetHeadGeneration()), response.GetIndex()
+	if h.firstGeneration == 0 {
+		h.firstGeneration = h.lastGeneration
+	}
+	for _, message := range response.GetEntries() {
+		entry, err := manifest.FromProto(message.GetEntry())
+		if err != nil {
+			return err
+		}
+		h.entries[entry.Path] = headEntry{entry: entry, changedGeneration: manifest.Generation(message.GetChangedGeneration()), readGeneration: h.lastGeneration, author: message.GetAuthor()}
+	}
+	for _, inline := range response.GetInlineChunks() {
+		hash, data, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData())
+		if err != nil {
+			return apierror.New(apierror.Unavailable, "storage sent a damaged chunk: %w", err)
+		}
+		h.chunks[hash] = data
+	}
+	return nil
+}
+
+// readChanges returns the entries that turn one generation into another.
+func (w *Writer) readChanges(ctx context.Context, request *pb.ReadManifestRequest) ([]manifest.Entry, error) {
+	page, err := w.storage.ReadManifest(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]manifest.Entry, len(page.GetEntries()))
+	for index, message := range page.GetEntries() {
+		if entries[index], err = manifest.FromProto(message); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// newUnresolvedError describes the conflicts that a merger left. Who changed each path is read on a best-effort basis.
+func (m *merger) newUnresolvedError(ctx context.Context, headGeneration manifest.Generation, mergeAdvice string) error {
+	paths := sortKeys(m.unresolved)
+	paths = paths[:min(len(paths), MaxReservedPaths)]
+	// A path below a deleted directory has no history of its own, so the directory stands for it.
+	blamed := make([]string, len(paths))
+	for index, path := range paths {
+		blamed[index] = path
+		for ancestor := range manifest.Ancestors(path) {
+			if ancestor != "" && m.savedTree.Get(ancestor).Kind == manifest.Directory && m.head.Get(ancestor).Kind != manifest.Directory {
+				blamed[index] = ancestor
+			}
+		}
+	}
+	head, err := m.readHead(ctx, slices.Compact(slices.Sorted(slices.Values(blamed))))
+	conflicts := make([]*pb.Conflict, len(paths))
+	for index, path := range paths {
+		conflicts[index] = &pb.Conflict{Path: []byte(path), Generation: uint64(headGeneration)}
+		if err == nil && head.entries[blamed[index]].changedGeneration != 0 {
+			entry := head.entries[blamed[index]]
+			conflicts[index].Generation, conflicts[index].Author = uint64(entry.changedGeneration), entry.author
+		}
+	}
+	return m.newConflictError(conflicts, m.unresolved, mergeAdvice)
+}

@@ -1,0 +1,291 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/textmerge"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// maxMergeFileBytes is the size of the largest file that is merged.
+const maxMergeFileBytes = 64 << 20
+
+const (
+	reasonRegenerable = "regenerable, and upstream changed it or deleted its directory"
+	reasonAtomic      = "part of an atomic group, which is never merged"
+)
+
+// side says whose version of a conflicting path the user chose.
+type side int
+
+const (
+	neither side = iota
+	ours
+	theirs
+)
+
+// contentCache holds the files that the merges of one request have read, within the Writer's memory bound.
+type contentCache struct {
+	*Ledger
+	capture   *snapshot.Capture
+	sides     map[string]ownSides
+	heldBytes int64
+}
+
+// ownSides are the inputs of a merge that do not depend on the head.
+type ownSides struct{ ancestor, ours []byte }
+
+func (l *Ledger) newContentCache(capture *snapshot.Capture) *contentCache {
+	return &contentCache{Ledger: l, capture: capture, sides: map[string]ownSides{}}
+}
+
+func (c *contentCache) reserveMemory(byteCount int64) error {
+	if c.heldBytes+byteCount > maxMergeBytes {
+		return apierror.New(apierror.LimitExceeded, "the files to merge need more than %d bytes of memory; rebase with --ours or --theirs for the large ones", maxMergeBytes)
+	}
+	if !c.mergeBytes.TryAcquire(byteCount) {
+		return apierror.New(apierror.Busy, "running merges hold the executor's limit of %d bytes", maxMergeBytes)
+	}
+	c.heldBytes += byteCount
+	return nil
+}
+
+func (c *contentCache) releaseMemory(byteCount int64) {
+	c.mergeBytes.Release(byteCount)
+	c.heldBytes -= byteCount
+}
+
+func (c *contentCache) close() { c.releaseMemory(c.heldBytes) }
+
+func (c *contentCache) readOwnSides(ctx context.Context, change change) (sides ownSides, err error) {
+	sides, ok := c.sides[change.after.Path]
+	if ok {
+		return sides, nil
+	}
+	if err = c.reserveMemory(change.before.Size + change.after.Size); err != nil {
+		return sides, err
+	}
+	if sides.ancestor, err = c.readSaved(ctx, change.before); err != nil {
+		return sides, err
+	}
+	if sides.ours, err = readFile(change.after, func(index int) ([]byte, error) { return c.capture.ReadChunk(ctx, change.after, index, nil) }); err == nil {
+		c.sides[change.after.Path] = sides
+	}
+	return sides, err
+}
+
+// merger decides what a mount's changes become on top of a newer head.
+type merger struct {
+	*contentCache
+	mode       pb.MergeMode
+	head       manifest.Tree
+	readTheirs func(context.Context, manifest.Entry) ([]byte, error)
+	// choices holds the --ours and --theirs paths. The nearest one at or above a path decides.
+	choices map[string]side
+
+	// entries go on top of head.
+	entries map[string]manifest.Entry
+	// merged holds the content of the entries that a merge produced, which mergedBytes counts.
+	merged      map[string][]byte
+	mergedBytes int64
+	skipped     []*pb.SkippedPath
+	// unresolved gives the reason for each remaining conflict.
+	unresolved map[string]string
+}
+
+func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readTheirs func(context.Context, manifest.Entry) ([]byte, error)) *merger {
+	return &merger{
+		contentCache: c, mode: mode, head: head, readTheirs: readTheirs,
+		choices: map[string]side{}, entries: map[string]manifest.Entry{}, merged: map[string][]byte{}, unresolved: map[string]string{},
+	}
+}
+
+func (m *merger) getChoice(path string) side {
+	choice := m.choices[path]
+	for ancestor := range manifest.Ancestors(path) {
+		choice = cmp.Or(choice, m.choices[ancestor])
+	}
+	return choice
+}
+
+// getResult returns the entry at path once entries are applied to head.
+func (m *merger) getResult(path string) manifest.Entry {
+	if entry, ok := m.entries[path]; ok {
+		return entry
+	}
+	return m.head.Get(path)
+}
+
+// isRegenerable reports whether upstream's version of path wins without a conflict.
+func (m *merger) isRegenerable(path string) bool {
+	return m.mode != pb.MergeMode_MERGE_MODE_NONE && m.rules.IsRegenerable(path) && m.rules.FindAtomicGroup(path) == nil
+}
+
+func (m *merger) skip(path string) {
+	delete(m.entries, path)
+	m.skipped = append(m.skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonRegenerable})
+}
+
+// mergeChange resolves a path that both sides changed.
+func (m *merger) mergeChange(ctx context.Context, c change) error {
+	path := c.after.Path
+	upstream := m.head.Get(path)
+	parent, _ := manifest.SplitPath(path)
+	isParentDeleted := parent != "" && m.capture.Tree.Get(parent).Kind != manifest.Directory
+	m.entries[path] = c.after
+	switch choice := m.getChoice(path); {
+	case choice == ours, c.after.Kind == manifest.Directory && c.after.HasSameContent(upstream):
+	case choice == theirs:
+		delete(m.entries, path)
+	case c.group != nil:
+		m.unresolved[path] = reasonAtomic
+	case m.mode == pb.MergeMode_MERGE_MODE_NONE:
+		m.unresolved[path] = ""
+	case c.before.HasSameContent(upstream), c.after.Kind != manifest.File && c.after.HasSameContent(upstream):
+	case m.isRegenerable(path):
+		if !isParentDeleted {
+			m.skip(path)
+		}
+	case !c.after.Exists():
+		m.unresolved[path] = "deleted here and changed upstream"
+	case !upstream.Exists():
+		m.unresolved[path] = "changed here and deleted upstream"
+	case c.after.Kind != manifest.File || upstream.Kind != manifest.File:
+		m.unresolved[path] = "the two sides differ in type, mode or link target"
+	default:
+		return m.mergeFile(ctx, c, upstream)
+	}
+	return nil
+}
+
+func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entry) error {
+	path, result := c.after.Path, c.after
+	wasFile := c.before.Kind == manifest.File
+	if wasFile && c.after.Mode == c.before.Mode {
+		result.Mode = upstream.Mode
+	} else if upstream.Mode != c.after.Mode && (!wasFile || upstream.Mode != c.before.Mode) {
+		m.unresolved[path] = fmt.Sprintf("the mode is %04o here and %04o upstream", c.after.Mode, upstream.Mode)
+		return nil
+	}
+	if max(c.before.Size, c.after.Size, upstream.Size) > maxMergeFileBytes {
+		m.unresolved[path] = fmt.Sprintf("only files of up to %d bytes are merged", maxMergeFileBytes)
+		return nil
+	}
+	sides, err := m.readOwnSides(ctx, c)
+	if apierror.HasCode(err, apierror.NotFound) {
+		m.unresolved[path] = "the common ancestor was collected after the lease expired"
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := m.reserveMemory(upstream.Size + c.after.Size); err != nil {
+		return err
+	}
+	m.mergedBytes += upstream.Size + c.after.Size
+	content, err := m.readTheirs(ctx, upstream)
+	switch {
+	case err != nil:
+		return err
+	case wasFile && slices.Equal(c.before.Chunks, c.after.Chunks): // Only the mode changed here.
+	case wasFile && slices.Equal(c.before.Chunks, upstream.Chunks):
+		content = sides.ours
+	default:
+		content, err = textmerge.Merge(sides.ancestor, sides.ours, content, m.mode == pb.MergeMode_MERGE_MODE_UNION)
+		if errors.Is(err, textmerge.ErrBinary) || errors.Is(err, textmerge.ErrOverlap) {
+			m.unresolved[path] = err.Error()
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	result.Size, result.Chunks = int64(len(content)), chunk.Split(content)
+	if !slices.Equal(result.Chunks, c.after.Chunks) {
+		result.ModifiedNanos = time.Now().UnixNano() // Build tools must see content that neither side had as new.
+	}
+	m.entries[path], m.merged[path] = result, content
+	return nil
+}
+
+// mergeStructure resolves the conflicts between a path and its directory, after mergeChange has resolved those of single paths.
+func (m *merger) mergeStructure() {
+	for _, path := range sortKeys(m.entries) {
+		entry, ok := m.entries[path]
+		if !ok {
+			continue
+		}
+		parent, _ := manifest.SplitPath(path)
+		hasParent := parent == "" || m.getResult(parent).Kind == manifest.Directory
+		if entry.Exists() && !hasParent {
+			m.resolveMissingParent(path)
+		} else if hasParent && entry.Kind != manifest.Directory {
+			for descendant := range m.head.Descendants(path) {
+				if m.getResult(descendant.Path).Exists() {
+					m.resolveSurvivor(descendant.Path, path)
+				}
+			}
+		}
+	}
+}
+
+// resolveMissingParent handles an entry whose directory upstream deleted or replaced.
+func (m *merger) resolveMissingParent(path string) {
+	switch choice := m.getChoice(path); {
+	case choice == ours:
+		for ancestor := range manifest.Ancestors(path) {
+			if ancestor != "" && m.getResult(ancestor).Kind != manifest.Directory {
+				m.entries[ancestor] = m.capture.Tree.Get(ancestor)
+			}
+		}
+	case choice == theirs:
+		delete(m.entries, path)
+	case m.isRegenerable(path):
+		m.skip(path)
+	default:
+		m.unresolved[path] = "upstream deleted its directory"
+	}
+}
+
+// resolveSurvivor handles an entry of the head below directory, which the mount deleted or replaced.
+func (m *merger) resolveSurvivor(path, directory string) {
+	switch choice := m.getChoice(path); {
+	case choice == theirs:
+		for ancestor := range manifest.Ancestors(path) {
+			if manifest.IsWithin(ancestor, directory) {
+				delete(m.entries, ancestor)
+			}
+		}
+	case choice == ours, m.isRegenerable(path):
+		m.entries[path] = manifest.Entry{Path: path}
+	default:
+		m.unresolved[path] = "added upstream to a directory that was deleted here"
+	}
+}
+
+// listEntries returns entries in path order.
+func (m *merger) listEntries() []manifest.Entry {
+	entries := make([]manifest.Entry, 0, len(m.entries))
+	for _, path := range sortKeys(m.entries) {
+		entries = append(entries, m.entries[path])
+	}
+	return entries
+}
+
+// readChunk reads a file of entries.
+func (m *merger) readChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+	if content, ok := m.merged[entry.Path]; ok {
+		return append(buffer[:0], content[index*chunk.MaxSize:][:entry.GetChunk(index).Size]...), nil
+	}
+	return m.capture.ReadChunk(ctx, entry, index, buffer)
+}
+
+// close frees the merged content.
+func (m *merger) close() { m.releaseMemory(m.mergedBytes) }

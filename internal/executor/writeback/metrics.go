@@ -1,0 +1,19 @@
+package writeback
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	uploadedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_upload_bytes_total", Help: "Uncompressed bytes that this executor uploaded in packs.",
+	})
+	commitAttempts = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "snapws_commit_attempts_total", Help: "Deltas that storage judged for this executor, by verdict.",
+	}, []string{"verdict"})
+	reservationWaitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "snapws_reservation_wait_seconds", Help: "Time that this executor's writers waited for their turn.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 4, 10),
+	})
+)

@@ -1,0 +1,89 @@
+package writeback
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	reservationRenewalInterval = 500 * time.Millisecond
+	reservationReleaseTimeout  = time.Second
+)
+
+// Reservation is a writer's turn on some paths. It is advisory: losing it costs another attempt, and nothing else.
+type Reservation struct {
+	ID id.Reservation
+
+	writer      *Writer
+	stopRenewal func()
+	done        <-chan struct{}
+	end         sync.Once
+}
+
+// Reserve waits in the workspace's queue, and returns the current entries of the paths.
+// The reservation is renewed until ctx ends or Release is called.
+func (w *Writer) Reserve(ctx context.Context, read *pb.ReadEntriesRequest) (*Reservation, *pb.ReadEntriesResponse, error) {
+	r := &Reservation{ID: id.New[id.Reservation](), writer: w}
+	request := &pb.ReserveRequest{ReservationId: r.ID.Bytes(), Read: read}
+	start := time.Now()
+	response, err := w.callReserve(ctx, request)
+	if err != nil {
+		if ctx.Err() != nil {
+			err = apierror.New(apierror.Busy, "the call ended while it waited behind other writers of the same paths: %w", err)
+		}
+		return nil, nil, err
+	}
+	reservationWaitSeconds.Observe(time.Since(start).Seconds())
+	ctx, r.stopRenewal = context.WithCancel(ctx)
+	r.done = ctx.Done()
+	w.reservations.Store(string(r.ID.Bytes()), r)
+	go func() {
+		defer w.reservations.Delete(string(r.ID.Bytes()))
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(reservationRenewalInterval):
+				_, _ = w.callReserve(ctx, request) // A lost reservation shows as a conflict.
+			}
+		}
+	}()
+	return r, response, nil
+}
+
+func (w *Writer) callReserve(ctx context.Context, request *pb.ReserveRequest) (*pb.ReadEntriesResponse, error) {
+	return storageclient.CallLeader(ctx, w.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (*pb.ReadEntriesResponse, error) {
+		return client.Reserve(ctx, request)
+	})
+}
+
+// Done is closed when the reservation is no longer renewed.
+func (r *Reservation) Done() <-chan struct{} { return r.done }
+
+// markReservationEnded records that a commit ended a reservation, so that it is neither renewed nor released.
+func (w *Writer) markReservationEnded(reservationID []byte) {
+	if value, ok := w.reservations.Load(string(reservationID)); ok {
+		r := value.(*Reservation)
+		r.end.Do(r.stopRenewal)
+	}
+}
+
+// Release lets the next writer proceed. It may be called more than once.
+func (r *Reservation) Release() {
+	r.end.Do(func() {
+		r.stopRenewal()
+		ctx, cancel := context.WithTimeout(context.Background(), reservationReleaseTimeout)
+		defer cancel()
+		// After a failure the reservation times out.
+		_, _ = storageclient.CallLeader(ctx, r.writer.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (*pb.ReleaseReservationResponse, error) {
+			return client.ReleaseReservation(ctx, &pb.ReleaseReservationRequest{ReservationId: r.ID.Bytes()})
+		})
+	})
+}

@@ -1,0 +1,77 @@
+package writeback
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// Restore commits the content of an earlier generation on top of the head. It moves no file data.
+func (w *Writer) Restore(ctx context.Context, request *pb.RestoreRequest, author string) (manifest.Generation, error) {
+	workspace, err := Read(ctx, w, pbconnect.StorageServiceClient.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: request.GetWorkspace()})
+	if err != nil {
+		return 0, err
+	}
+	workspaceID, err := id.FromBytes[id.Workspace](workspace.GetId())
+	if err != nil {
+		return 0, err
+	}
+	if key := request.GetRequestKey(); key != "" {
+		// The first request may have succeeded, and its source may have been collected since.
+		result, err := w.lookUpRequest(ctx, &pb.Command{RequestKey: key, Operation: &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: workspace.GetId()}}})
+		if result != nil || err != nil {
+			return manifest.Generation(result.GetGeneration().GetGeneration()), err
+		}
+	}
+	for isContended := false; ; isContended = true {
+		result, err := retryExpired(func() (*pb.Result, error) { return w.attemptRestore(ctx, request, workspaceID, author, isContended) })
+		if !apierror.HasCode(err, apierror.Conflict) {
+			return manifest.Generation(result.GetGeneration().GetGeneration()), err
+		}
+	}
+}
+
+// attemptRestore is refused if any commit lands meanwhile, so with isContended it first reserves the root.
+func (w *Writer) attemptRestore(ctx context.Context, request *pb.RestoreRequest, workspaceID id.Workspace, author string, isContended bool) (*pb.Result, error) {
+	mountID := id.New[id.Mount]()
+	commit := &pb.Commit{
+		MountId: mountID.Bytes(), WorkspaceId: workspaceID.Bytes(), Author: author, Message: fmt.Sprintf("Restore generation %d", request.GetGeneration()), Provisional: true,
+	}
+	if isContended {
+		reservation, _, err := w.Reserve(ctx, &pb.ReadEntriesRequest{WorkspaceId: workspaceID.Bytes(), Paths: [][]byte{{}}})
+		if err != nil {
+			return nil, err
+		}
+		defer reservation.Release()
+		commit.ReservationId = reservation.ID.Bytes()
+	}
+	w.session.Hold(mountID)
+	defer w.session.CloseMount(mountID)
+	opened, err := w.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{
+		MountId: mountID.Bytes(), Workspace: request.GetWorkspace(), WorkspaceId: workspaceID.Bytes(), SourceGeneration: request.GetGeneration(),
+	}}})
+	if err != nil {
+		return nil, MarkUnapplied(err)
+	}
+	headGeneration := opened.GetGeneration().GetGeneration()
+	entries, err := w.readChanges(ctx, &pb.ReadManifestRequest{MinIndex: opened.GetIndex(), WorkspaceId: workspaceID.Bytes(), FromGeneration: headGeneration, ToGeneration: request.GetGeneration()})
+	if err != nil {
+		return nil, err
+	}
+	writes := make([]write, len(entries))
+	for index, entry := range entries {
+		writes[index] = write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: &pb.Source{Generation: request.GetGeneration(), Path: []byte(entry.Path)}}
+	}
+	u := w.newUploader(workspaceID, mountID.Bytes())
+	defer u.releaseStage()
+	if commit.Payload, err = u.buildPayload(ctx, writes, nil); err != nil {
+		return nil, err
+	}
+	commit.Preconditions = []*pb.Precondition{{BaseGeneration: headGeneration}}
+	return w.storage.Submit(ctx, &pb.Command{RequestKey: request.GetRequestKey(), Operation: &pb.Command_Commit{Commit: commit}})
+}

@@ -1,0 +1,214 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// mergeLoop is the state of a commit with --merge.
+//
+// The first attempt is optimistic. Each later one takes a turn in the workspace's queue: it
+// reserves the changed paths, merges with their current entries, and commits. All other writers
+// of those paths wait during a turn, so whatever does not depend on the head is done before it.
+type mergeLoop struct {
+	*commit
+	contents *contentCache
+	// isContended has the changed paths that are known to conflict.
+	isContended map[string]bool
+	// needsTree says that a conflict involves a directory, so that single entries do not suffice.
+	needsTree bool
+	// mergedGeneration is the head that the last attempt merged with.
+	mergedGeneration manifest.Generation
+}
+
+func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
+	loop := &mergeLoop{commit: c, contents: c.newContentCache(c.capture), isContended: map[string]bool{}}
+	defer loop.contents.close()
+	for _, change := range c.changes {
+		if c.saved[change.after.Path].diverged {
+			loop.isContended[change.after.Path] = true
+			loop.needsTree = loop.needsTree || change.isDirectory()
+		}
+	}
+	// A diverged path conflicts for certain, but only a commit ends the caller's own reservation.
+	if len(loop.isContended) == 0 || c.request.GetReservationId() != nil {
+		response, err = c.attempt(ctx, c.newVerbatimProposal(), c.request.GetReservationId())
+	} else {
+		response, err = loop.takeTurn(ctx)
+	}
+	for isRefusal(err) {
+		if err = loop.addConflicts(err); err != nil {
+			return nil, err
+		}
+		response, err = loop.takeTurn(ctx)
+	}
+	return response, err
+}
+
+// isRefusal reports whether err is a conflict that storage found, and not one that a merge left.
+func isRefusal(err error) bool {
+	_, isExplained := err.(explainedError) //nolint:errorlint // See explainRefusal.
+	return !isExplained && apierror.HasCode(err, apierror.Conflict)
+}
+
+// addConflicts prepares the next turn, or returns the final error if no merge can resolve refusal.
+func (l *mergeLoop) addConflicts(refusal error) error {
+	conflicts := apierror.From(refusal).Conflicts
+	hadTree, isNews := l.needsTree, false
+	reasons := map[string]string{}
+	for _, conflict := range conflicts {
+		path := string(conflict.GetPath())
+		if slices.ContainsFunc(l.preconditions, func(p *pb.Precondition) bool { return manifest.IsWithin(path, string(p.GetPath())) }) {
+			reasons[path] = reasonAtomic
+		}
+		if l.request.GetRequireHead() || slices.ContainsFunc(l.request.GetRequireUnchanged(), func(root []byte) bool { return manifest.IsWithin(path, string(root)) }) {
+			reasons[path] = "required to be unchanged"
+		}
+		change, isChanged := l.findChange(path)
+		isNew := manifest.Generation(conflict.GetGeneration()) > l.mergedGeneration || isChanged && !l.isContended[path]
+		if isChanged {
+			l.isContended[path] = true
+		}
+		isNews = isNews || isNew
+		l.needsTree = l.needsTree || !isNew || !isChanged || change.isDirectory()
+	}
+	if len(reasons) > 0 || !isNews && hadTree == l.needsTree {
+		return l.newConflictError(conflicts, reasons, "")
+	}
+	return nil
+}
+
+func (c *commit) findChange(path string) (change, bool) {
+	index, found := slices.BinarySearchFunc(c.changes, path, func(c change, path string) int { return strings.Compare(c.after.Path, path) })
+	if !found {
+		return change{}, false
+	}
+	return c.changes[index], true
+}
+
+// listPaths returns the paths whose current entries a turn needs, the contended ones first. Directories
+// that did not conflict are left out: many writers create the same one, and storage merges that.
+func (l *mergeLoop) listPaths() []string {
+	paths := sortKeys(l.isContended)
+	for _, change := range l.changes {
+		if path := change.after.Path; !l.isContended[path] && !change.isDirectory() {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) == 0 {
+		paths = append(paths, l.changes[0].after.Path)
+	}
+	return paths
+}
+
+func (l *mergeLoop) takeTurn(ctx context.Context) (*pb.CommitResponse, error) {
+	for _, change := range l.changes {
+		path := change.after.Path
+		if l.isContended[path] && change.after.Kind == manifest.File && max(change.before.Size, change.after.Size) <= maxMergeFileBytes && !l.rules.IsRegenerable(path) {
+			if _, err := l.contents.readOwnSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
+				return nil, err
+			}
+		}
+	}
+	paths := l.listPaths()
+	reservedCount := min(len(paths), MaxReservedPaths)
+	head, err := l.readHead(ctx, paths[reservedCount:])
+	if err != nil {
+		return nil, err
+	}
+	request := l.newEntriesRequest(paths[:reservedCount])
+	request.MaxInlineBytes = maxHeadInlineBytes
+	reservation, entries, err := l.Reserve(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Release()
+	if err := head.add(entries); err != nil {
+		return nil, err
+	}
+	l.mergedGeneration = head.firstGeneration
+	m, err := l.mergeWithHead(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	defer m.close()
+	if len(m.unresolved) > 0 {
+		reservation.Release()
+		return nil, m.newUnresolvedError(ctx, head.lastGeneration, "")
+	}
+	p := l.newMergedProposal(m, head)
+	if len(p.writes) == 0 {
+		return l.finishUnchanged(ctx, p)
+	}
+	return l.attempt(ctx, p, reservation.ID.Bytes())
+}
+
+func (l *mergeLoop) isStale(head *headReading, path string) bool {
+	entry, ok := head.entries[path]
+	return ok && (entry.changedGeneration > l.getBaseGeneration(path) || l.saved[path].diverged)
+}
+
+func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merger, error) {
+	// Without the whole head, the paths that were not read are taken to be unchanged. Storage checks that.
+	tree := l.savedTree
+	if l.needsTree {
+		upstream, err := l.readChanges(ctx, &pb.ReadManifestRequest{
+			MinIndex: head.index, WorkspaceId: l.workspaceID.Bytes(), FromGeneration: l.record.GetGeneration(), ToGeneration: uint64(head.lastGeneration),
+		})
+		if err != nil {
+			return nil, markHeadMoved(err)
+		}
+		tree = l.base.Tree().Apply(upstream)
+	}
+	entries := make([]manifest.Entry, 0, len(head.entries))
+	for _, path := range sortKeys(head.entries) {
+		entries = append(entries, head.entries[path].entry)
+	}
+	m := l.contents.newMerger(l.request.GetMerge(), tree.Apply(entries), func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+		content, err := l.readStored(ctx, entry, head.index, head.chunks)
+		return content, markHeadMoved(err)
+	})
+	for _, change := range l.changes {
+		if !l.isStale(head, change.after.Path) {
+			m.entries[change.after.Path] = change.after
+		} else if err := m.mergeChange(ctx, change); err != nil {
+			return nil, err
+		}
+	}
+	m.mergeStructure()
+	return m, nil
+}
+
+// markHeadMoved converts the error of reading a head, which no pin protects once a newer one exists.
+func markHeadMoved(err error) error {
+	if apierror.HasCode(err, apierror.NotFound) {
+		return apierror.New(apierror.Unavailable, "the generation to merge with was collected while it was read: %w", err)
+	}
+	return err
+}
+
+func (l *mergeLoop) newMergedProposal(m *merger, head *headReading) *proposal {
+	p := &proposal{skipped: m.skipped, read: m.readChunk}
+	for _, entry := range m.listEntries() {
+		w := write{entry: entry, baseGeneration: l.getBaseGeneration(entry.Path)}
+		if _, isChanged := l.findChange(entry.Path); !isChanged || l.isStale(head, entry.Path) {
+			w.baseGeneration, w.replaced = cmp.Or(head.entries[entry.Path].readGeneration, head.lastGeneration), m.head.Get(entry.Path)
+		}
+		p.writes = append(p.writes, w)
+	}
+	for _, change := range l.changes {
+		path := change.after.Path
+		saved := &pb.SavedPath{Entry: change.after.ToProto()}
+		if written, ok := m.entries[path]; !ok || !written.HasSameContent(change.after) {
+			saved.Diverged, saved.BaseGeneration, saved.Content = true, uint64(l.saved[path].baseGeneration), l.contents.sides[path].ours
+		}
+		p.savedPaths = append(p.savedPaths, saved)
+	}
+	return p
+}
