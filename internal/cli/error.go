@@ -13,9 +13,6 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 )
 
-// maxListedConflicts bounds the list for people. JSON has all conflicts.
-const maxListedConflicts = 20
-
 // errReported ends a command with exit code 1 after it has printed its own result.
 var errReported = errors.New("the result reports a failure")
 
@@ -87,13 +84,6 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 	}
 	lines := strings.Split(report.Message, "\n")
 	lines[0] = fmt.Sprintf("snapws: %s: %s", report.Code, lines[0])
-	for index, conflict := range report.Conflicts {
-		if index == maxListedConflicts {
-			lines = append(lines, fmt.Sprintf("  and %d more (--json lists them)", len(report.Conflicts)-index))
-			break
-		}
-		lines = append(lines, fmt.Sprintf("  %s: changed by %s in generation %d", formatPath(conflict.Path), formatPath(conflict.Author), conflict.Generation))
-	}
 	for _, line := range lines {
 		fmt.Fprintln(os.Stderr, escapeText(line))
 	}
@@ -106,12 +96,6 @@ func getAdvice(command *cobra.Command, code apierror.Code) string {
 	switch {
 	case code == apierror.Usage:
 		return fmt.Sprintf("Run '%s --help' for usage.\n", command.CommandPath())
-	case code == apierror.Conflict:
-		return `The mount keeps its changes. To save them, use one of:
-  snapws commit DIR --merge text                    merge text files (union keeps both sides' insertions)
-  snapws rebase DIR --ours PATH | --theirs PATH     choose a side, then commit again
-  snapws commit DIR --to-fork NEW                   save the mount as a new workspace
-`
 	case code == apierror.UncommittedChanges:
 		return "'snapws status DIR' lists them. Commit them, or drop them with 'snapws unmount DIR --discard'.\n"
 	case code == apierror.OutcomeUnknown && (command.Name() == "commit" || command.Name() == "run"):

@@ -94,6 +94,7 @@ func (o *operation) joinDownloads(view *View) ([]*download, error) {
 	}
 	for _, d := range joined {
 		d.waiterCount++
+		view.awaitedBytes.Add(d.totalBytes)
 	}
 	o.mutex.Unlock()
 	if started != nil {

@@ -48,9 +48,10 @@ type Request struct {
 // A lazy view has no segments, and is read with ReadChunk only.
 type View struct {
 	*cache.Pin
-	workspace *workspace
-	minIndex  uint64
-	complete  atomic.Bool
+	workspace    *workspace
+	minIndex     uint64
+	complete     atomic.Bool
+	awaitedBytes atomic.Int64
 	// stopCompletion ends a lazy view's background download.
 	stopCompletion context.CancelFunc
 	releaseOnce    sync.Once
@@ -171,6 +172,9 @@ func (o *operation) startCompletion(view *View) error {
 	})
 	return nil
 }
+
+// AwaitedBytes returns the size of the downloads that the view has started or joined. It is 0 if the cache was warm.
+func (v *View) AwaitedBytes() int64 { return v.awaitedBytes.Load() }
 
 // MissingBytes returns the size of the view's chunks that are not local yet.
 func (v *View) MissingBytes() int64 {

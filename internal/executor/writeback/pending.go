@@ -107,6 +107,6 @@ func (l *Ledger) newReplayedResponse(result *pb.Result) *pb.CommitResponse {
 }
 
 func (l *Ledger) newUnknownError(cause error) error {
-	return apierror.New(apierror.OutcomeUnknown, "a commit of %q may have been applied, and storage has not said whether it was (%w); run `snapws commit` on it again to get the result",
+	return apierror.New(apierror.OutcomeUnknown, "a commit of %q may have been applied, and storage has not said whether it was (%w); the next commit of this mount returns its result",
 		l.record.GetDirectory(), cause)
 }

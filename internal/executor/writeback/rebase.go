@@ -71,7 +71,7 @@ func (l *Ledger) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capt
 	if len(m.unresolved) > 0 {
 		advice := ""
 		if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {
-			advice = "`snapws rebase --merge text` merges edits of different lines; "
+			advice = rebaseMergeAdvice
 		}
 		return nil, m.newUnresolvedError(ctx, next.getGeneration(), advice)
 	}

@@ -11,6 +11,13 @@ import (
 // maxDescribedConflicts bounds the paths in a message. The error's conflict list has the others.
 const maxDescribedConflicts = 20
 
+const (
+	commitMergeAdvice = "  snapws commit DIR --merge text                  merge text files (union also keeps both sides' insertions)\n"
+	rebaseMergeAdvice = "  snapws rebase DIR --merge text                  merge text files (union also keeps both sides' insertions)\n"
+	otherAdvice       = "  snapws rebase DIR --ours PATH | --theirs PATH   choose a side, then commit again\n" +
+		"  snapws commit DIR --to-fork NEW                 save the mount as a new workspace"
+)
+
 // explainRefusal adds the way out to a refusal by storage.
 func (l *Ledger) explainRefusal(err error) error {
 	if err == nil {
@@ -24,7 +31,7 @@ func (l *Ledger) explainRefusal(err error) error {
 			l.record.GetGeneration(), l.record.GetWorkspace().GetName(), directory)
 	case apierror.Conflict:
 		if _, ok := err.(explainedError); !ok { //nolint:errorlint // Only an unwrapped explanation is complete.
-			return l.newConflictError(refusal.Conflicts, nil, "`snapws commit --merge text` merges edits of different lines, and `--merge union` also keeps both sides' appends; ")
+			return l.newConflictError(refusal.Conflicts, nil, commitMergeAdvice)
 		}
 	}
 	return err
@@ -38,7 +45,7 @@ func (e explainedError) Unwrap() error { return e.error }
 // newConflictError describes conflicts. reasons says, by path, why a merge could not resolve one.
 func (l *Ledger) newConflictError(conflicts []*pb.Conflict, reasons map[string]string, mergeAdvice string) error {
 	var message strings.Builder
-	fmt.Fprintf(&message, "conflict: other commits changed %q after generation %d, the base of this mount:\n", l.record.GetWorkspace().GetName(), l.record.GetGeneration())
+	fmt.Fprintf(&message, "other commits changed %q after generation %d, the base of this mount:\n", l.record.GetWorkspace().GetName(), l.record.GetGeneration())
 	for _, conflict := range conflicts[:min(len(conflicts), maxDescribedConflicts)] {
 		path := string(conflict.GetPath())
 		if path == "" {
@@ -57,8 +64,7 @@ func (l *Ledger) newConflictError(conflicts []*pb.Conflict, reasons map[string]s
 	if count := len(conflicts) - maxDescribedConflicts; count > 0 {
 		fmt.Fprintf(&message, "  and %d more\n", count)
 	}
-	fmt.Fprintf(&message, "The changes are still in %q. %s`snapws rebase` with `--ours PATH` or `--theirs PATH` chooses a side; "+
-		"`snapws commit --to-fork NAME` saves the mount as a new workspace", l.record.GetDirectory(), mergeAdvice)
+	fmt.Fprintf(&message, "The mount at %q keeps its changes. To save them, use one of:\n%s%s", l.record.GetDirectory(), mergeAdvice, otherAdvice)
 	err := apierror.New(apierror.Conflict, "%s", message.String())
 	err.Conflicts = conflicts
 	return explainedError{err}

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quillfern/snapws/internal/executor"
+	"github.com/quillfern/snapws/internal/socketpath"
+)
+
+const defaultExecutorPort = "7401"
+
+func (a *app) newExecutorCommand() *cobra.Command {
+	config := executor.Config{Backend: "auto"}
+	command := a.newNodeCommand("executor", `Run an executor
+
+It serves clients on --socket (default `+systemSocket+`). Its mounts keep working
+while it is stopped, and it recovers them when it starts.`,
+		"snapws executor --config /etc/snapws/executor.toml\nsnapws executor --data-dir /srv/snapws --identity-dir ./executor-0 --cache-size 200GB",
+		":"+defaultExecutorPort, nodeSettings{&config.DataDirectory, &config.IdentityDirectory, &config.ListenAddress, &config.MetricsAddress},
+		func(ctx context.Context) error {
+			socket := cmp.Or(a.socket, systemSocket)
+			if err := os.MkdirAll(filepath.Dir(socket), 0o755); err != nil {
+				return err
+			}
+			shortPath, release, err := socketpath.Shorten(socket)
+			if err != nil {
+				return err
+			}
+			defer release()
+			config.SocketPath = shortPath
+			return executor.Run(ctx, config)
+		})
+	flags := command.Flags()
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` at which other executors reach --listen")
+	flags.StringVar(&config.SocketGroup, "socket-group", "", "also open the socket to this `group`")
+	addSizeFlag(flags, &config.CacheSize, "cache-size", "bound on the cache, in `BYTES` or as in 200GB")
+	addChoiceFlag(command, &config.Backend, "backend", "how snapshots are built (default auto)", "auto", "overlay", "copy")
+	return command
+}

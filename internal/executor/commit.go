@@ -1,0 +1,197 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"path"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// statusResolveTimeout bounds how long GetStatus tries to resolve a pending commit.
+const statusResolveTimeout = time.Second
+
+func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	m, err := s.acquireMount(ctx, request.GetDirectory())
+	if err != nil {
+		return nil, err
+	}
+	defer m.release()
+	if err := s.recoverMount(ctx, m); err != nil {
+		return nil, err
+	}
+	resolveContext, cancel := context.WithTimeout(ctx, statusResolveTimeout)
+	defer cancel()
+	if err := m.ledger.ResolvePending(resolveContext); err != nil {
+		slog.Debug("the changes of a pending commit are listed as unsaved", "error", err)
+	}
+	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer capture.Close()
+	changes, skipped, err := m.ledger.ListChanges(ctx, capture)
+	return &pb.GetStatusResponse{Generation: m.record.GetGeneration(), Changes: changes, Skipped: skipped, Problem: s.describeMount(m.getStatus()).GetProblem()}, err
+}
+
+func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	if err := validateCommit(request); err != nil {
+		return nil, err
+	}
+	m, err := s.acquireResolved(ctx, request.GetDirectory())
+	if err != nil {
+		return nil, err
+	}
+	defer m.release()
+	if err := s.recoverMount(ctx, m); err != nil {
+		return nil, err
+	}
+	if request.GetAuthor() == "" {
+		request.Author = s.getAuthor(ctx)
+	}
+	capture := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()})
+	if request.GetToFork() != "" {
+		return m.ledger.CommitToFork(ctx, request, capture)
+	}
+	return m.ledger.Commit(ctx, request, capture)
+}
+
+func validateCommit(request *pb.CommitRequest) error {
+	if length := len(request.GetMessage()); length > manifest.MaxMessageBytes {
+		return apierror.New(apierror.LimitExceeded, "the message has %d bytes, and the limit is %d", length, manifest.MaxMessageBytes)
+	}
+	if request.GetToFork() == "" {
+		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePaths(request.GetRequireUnchanged()))
+	}
+	if request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0 {
+		return apierror.New(apierror.InvalidArgument, "a commit to a fork cannot conflict, so it takes no merge mode and no preconditions")
+	}
+	return manifest.ValidateName("workspace", request.GetToFork())
+}
+
+func validateMergeMode(mode pb.MergeMode) error {
+	if _, ok := pb.MergeMode_name[int32(mode)]; !ok {
+		return apierror.New(apierror.InvalidArgument, "merge mode %d is unknown", mode)
+	}
+	return nil
+}
+
+// normalizePaths validates paths and cleans them in place. The root, "" or ".", becomes empty.
+func normalizePaths(paths [][]byte) error {
+	for index, original := range paths {
+		cleaned := path.Clean(string(original))
+		if cleaned == "." {
+			cleaned = ""
+		} else if err := manifest.ValidatePath(cleaned); err != nil {
+			return err
+		}
+		paths[index] = []byte(cleaned)
+	}
+	return nil
+}
+
+// newCaptureFunc returns the function that captures an acquired mount, without its excluded paths.
+func (s *service) newCaptureFunc(m *mount, options snapshot.CaptureOptions) writeback.CaptureFunc {
+	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+		return m.snapshot.Capture(ctx, m.ledger.AddCaptureOptions(options))
+	})
+}
+
+// limitCapture makes capture wait while maxConcurrentCaptures others are scanning.
+func (s *service) limitCapture(capture writeback.CaptureFunc) writeback.CaptureFunc {
+	return func(ctx context.Context) (*snapshot.Capture, error) {
+		if err := s.captures.Acquire(ctx, 1); err != nil {
+			return nil, apierror.New(apierror.Busy, "the call ended while the executor was capturing its limit of %d directories", maxConcurrentCaptures)
+		}
+		defer s.captures.Release(1)
+		return capture(ctx)
+	}
+}
+
+// Rebase builds a second instance and swaps it in. Both records exist during the swap, so that after a crash the backend's state decides.
+func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.RebaseResponse, error) {
+	if err := cmp.Or(validateMergeMode(request.GetMerge()), normalizePaths(request.GetOurs()), normalizePaths(request.GetTheirs()), s.store.CheckSpace(0)); err != nil {
+		return nil, err
+	}
+	m, err := s.acquireResolved(ctx, request.GetDirectory())
+	if err != nil {
+		return nil, err
+	}
+	defer m.release()
+	if err := s.recoverMount(ctx, m); err != nil {
+		return nil, err
+	}
+	record := proto.CloneOf(m.record)
+	next, err := s.openInstance(ctx, record, &pb.OpenMount{Workspace: record.GetWorkspace().GetName(), WorkspaceId: record.GetWorkspace().GetId()})
+	if err != nil {
+		return nil, err
+	}
+	skipped, err := s.swapInstance(ctx, request, m, next)
+	if err != nil {
+		s.closeInstance(next)
+		return nil, err
+	}
+	s.closeInstance(m.instance)
+	m.instance = next
+	return &pb.RebaseResponse{Generation: record.GetGeneration(), Skipped: skipped}, nil
+}
+
+func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m *mount, next *instance) ([]*pb.SkippedPath, error) {
+	capture, err := s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{})
+	})(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer capture.Close()
+	plan, err := m.ledger.PlanRebase(ctx, request, capture, next.ledger)
+	if err != nil {
+		return nil, err
+	}
+	defer plan.Close()
+	if err := s.store.Add(next.id, next.record); err != nil {
+		return nil, err
+	}
+	spec := s.newSpec(next)
+	spec.Changes, spec.ReadChunk, spec.Replaces = plan.Changes, plan.ReadChunk, m.snapshot
+	spec.CheckReplaced = func(final *snapshot.Capture) error {
+		for before, after := range manifest.Diff(capture.Tree, final.Tree) {
+			if !before.HasSameContent(after) {
+				return apierror.New(apierror.Busy, "%q changed during the rebase", after.Path)
+			}
+		}
+		return next.checkCopiedBytes()
+	}
+	next.snapshot, err = s.backend.Mount(ctx, spec)
+	return plan.Skipped, err
+}
+
+func (s *service) HoldReservation(ctx context.Context, request *pb.HoldReservationRequest, stream *connect.ServerStream[pb.HoldReservationResponse]) error {
+	if err := normalizePaths(request.GetPaths()); err != nil {
+		return err
+	}
+	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+	if err != nil {
+		return err
+	}
+	paths := request.GetPaths()
+	reservation, _, err := s.writer.Reserve(ctx, &pb.ReadEntriesRequest{WorkspaceId: workspace.GetId(), Paths: paths[:min(len(paths), writeback.MaxReservedPaths)]})
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	if err := stream.Send(&pb.HoldReservationResponse{ReservationId: reservation.ID.Bytes()}); err != nil {
+		return err
+	}
+	<-reservation.Done()
+	return nil
+}

@@ -1,0 +1,190 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/id"
+)
+
+// Recovery resumes mounts and never commits: a pending commit is sent again only when a client asks about its mount.
+
+const (
+	// startupRecoveryTimeout bounds how long recovery delays the socket. Later calls wait for their own mount only.
+	startupRecoveryTimeout = 10 * time.Second
+	recoveryRetryInterval  = 5 * time.Second
+	recoveryConcurrency    = 8
+)
+
+var errNotRecovered = apierror.New(apierror.Unavailable, "the executor restarted and has not recovered this mount yet")
+
+// loadMounts fills the mount table from the store, and holds every stored ID before the session's first renewal.
+func (s *service) loadMounts() error {
+	mounts, err := s.store.Load()
+	if err != nil {
+		return err
+	}
+	isStored := map[id.Mount]bool{}
+	for _, stored := range mounts {
+		if err := s.loadMount(stored); err != nil {
+			return err
+		}
+		isStored[stored.ID] = true
+	}
+	if err := s.backend.RemoveUnrecovered(func(mountID id.Mount) bool { return isStored[mountID] }); err != nil {
+		slog.Error("cannot remove the snapshots that have no record", "error", err)
+	}
+	return nil
+}
+
+func (s *service) loadMount(stored *mountstore.Mount) error {
+	if name := stored.Record.GetBackend(); name != s.backend.Name() {
+		return fmt.Errorf("the mount at %q was made by the %s backend, and this executor uses %s; start it with --backend %s and unmount first",
+			stored.Record.GetDirectory(), name, s.backend.Name(), name)
+	}
+	ledger, err := s.writer.OpenLedger(stored)
+	if err != nil {
+		return err
+	}
+	s.session.Hold(stored.ID)
+	loaded := &instance{id: stored.ID, record: stored.Record, ledger: ledger}
+	directory := string(stored.Record.GetDirectory())
+	m := s.mounts.get(directory)
+	if m == nil {
+		m = s.mounts.add(directory)
+		m.instance, m.recoveryErr = loaded, errNotRecovered
+	} else {
+		m.rivals = append(m.rivals, loaded)
+	}
+	m.publishStatus()
+	return nil
+}
+
+func waitForRecovery(ctx context.Context, recovered <-chan struct{}) {
+	select {
+	case <-recovered:
+	case <-ctx.Done():
+	case <-time.After(startupRecoveryTimeout):
+	}
+}
+
+// recoverMounts repeats until every mount is recovered. It closes firstPassDone.
+func (s *service) recoverMounts(ctx context.Context, mounts []*mount, firstPassDone chan<- struct{}) {
+	isComplete := s.runRecoveryPass(ctx, mounts)
+	if ctx.Err() == nil {
+		s.fetcher.ReleaseUnrecovered()
+	}
+	close(firstPassDone)
+	for !isComplete {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(recoveryRetryInterval):
+			isComplete = s.runRecoveryPass(ctx, mounts)
+		}
+	}
+}
+
+func (s *service) runRecoveryPass(ctx context.Context, mounts []*mount) (isComplete bool) {
+	var group errgroup.Group
+	group.SetLimit(recoveryConcurrency)
+	for _, m := range mounts {
+		group.Go(func() error {
+			if err := m.acquire(ctx); err != nil {
+				return err
+			}
+			defer m.release()
+			previous := m.recoveryErr
+			err := s.recoverMount(ctx, m)
+			if m.isRemoved {
+				return nil
+			}
+			if err != nil && err.Error() != previous.Error() {
+				slog.Warn("cannot recover a mount", "directory", m.directory, "error", err)
+			}
+			return err
+		})
+	}
+	return group.Wait() == nil
+}
+
+// recoverMount gives an acquired mount its snapshot, if it has none. It removes a mount that was never published or had ended.
+func (s *service) recoverMount(ctx context.Context, m *mount) error {
+	if m.isRemoved {
+		return newNotMountedError(m.directory)
+	}
+	if m.snapshot != nil {
+		return nil
+	}
+	candidates := m.listInstances()
+	var failure error
+	for _, candidate := range candidates {
+		isPublished, err := s.recoverInstance(ctx, candidate)
+		if isPublished {
+			for _, other := range candidates {
+				if other != candidate {
+					s.closeInstance(other)
+				}
+			}
+			m.instance, m.rivals, m.recoveryErr = candidate, nil, nil
+			return nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if failure != nil {
+		m.recoveryErr = fmt.Errorf("cannot recover the mount at %q, whose changes are kept: %w", m.directory, failure)
+		return m.recoveryErr
+	}
+	s.removeMount(m)
+	return newNotMountedError(m.directory)
+}
+
+// recoverInstance returns false without an error if the backend has no such snapshot.
+func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished bool, err error) {
+	if i.view == nil {
+		request, err := newFetchRequest(i.record.GetWorkspace(), i.record.GetGeneration(), i.record.GetDigest(), i.record.GetIndex())
+		if err != nil {
+			return false, err
+		}
+		request.Holder, request.Lazy = i.id, i.record.GetLazy()
+		if i.view, err = s.fetcher.RecoverView(ctx, request); apierror.HasCode(err, apierror.NotFound) {
+			return false, apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); the changed files are under %q",
+				i.record.GetGeneration(), err, s.mountDirectory)
+		} else if err != nil {
+			return false, err
+		}
+		i.ledger.SetBase(i.getBase())
+	}
+	recovered, err := s.backend.Recover(ctx, s.newSpec(i))
+	if err == nil {
+		i.snapshot = recovered
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// discardUnrecovered deletes the snapshots of a mount that recovery failed for.
+func (s *service) discardUnrecovered(m *mount) (err error) {
+	for _, i := range m.listInstances() {
+		err = errors.Join(err, s.backend.Discard(i.id, m.directory))
+	}
+	return err
+}
+
+// removeMount deletes an acquired mount that has no snapshot in place.
+func (s *service) removeMount(m *mount) {
+	for _, i := range m.listInstances() {
+		s.closeInstance(i)
+	}
+	s.mounts.remove(m)
+}

@@ -1,0 +1,147 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/socketpath"
+	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const maxRequestBytes = 16 << 20
+
+// listenOnSocket replaces the socket at path. Only the executor's user and the members of groupName can connect.
+func listenOnSocket(path, groupName string) (net.Listener, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return nil, err
+	}
+	shortPath, release, err := socketpath.Shorten(path)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if info, err := os.Lstat(path); err == nil {
+		if info.Mode().Type() != fs.ModeSocket {
+			return nil, fmt.Errorf("socket path %q exists and is not a socket", path)
+		}
+		if connection, err := net.Dial("unix", shortPath); err == nil {
+			return nil, errors.Join(fmt.Errorf("another process is listening on %q", path), connection.Close())
+		}
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	// On Linux the file takes the mode of the unbound socket, so it is never open to others.
+	config := net.ListenConfig{Control: func(_, _ string, connection syscall.RawConn) error {
+		var chmodErr error
+		err := connection.Control(func(descriptor uintptr) { chmodErr = unix.Fchmod(int(descriptor), 0o600) })
+		return errors.Join(err, chmodErr)
+	}}
+	listener, err := config.Listen(context.Background(), "unix", shortPath)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %q: %w", path, err)
+	}
+	listener.(*net.UnixListener).SetUnlinkOnClose(shortPath == path)
+	if groupName != "" {
+		if err := shareWithGroup(path, groupName); err != nil {
+			return nil, errors.Join(err, listener.Close())
+		}
+	}
+	return listener, nil
+}
+
+func shareWithGroup(path, groupName string) error {
+	groupID, err := strconv.Atoi(groupName)
+	if err != nil {
+		group, err := user.LookupGroup(groupName)
+		if err != nil {
+			return fmt.Errorf("socket group: %w", err)
+		}
+		groupID, _ = strconv.Atoi(group.Gid) // Decimal on Linux.
+	}
+	return errors.Join(os.Chown(path, -1, groupID), os.Chmod(path, 0o660))
+}
+
+// serveSocket returns once ctx has ended and no call is running.
+func (s *service) serveSocket(ctx context.Context, listener net.Listener) error {
+	path, handler := pbconnect.NewExecutorServiceHandler(s,
+		apierror.WithInterceptor(), connect.WithInterceptors(s.calls), connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCompression("gzip", nil, nil), // Compression only costs time on a local socket.
+	)
+	mux := http.NewServeMux()
+	mux.Handle(path, handler)
+	server := &http.Server{Handler: mux, ConnContext: addCaller, Protocols: &http.Protocols{}}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	defer s.calls.drain()
+	return transport.ServeHTTP(ctx, listener, server)
+}
+
+type callerKey struct{}
+
+// addCaller records the credentials that the kernel reports for the connection's peer.
+func addCaller(ctx context.Context, connection net.Conn) context.Context {
+	raw, err := connection.(*net.UnixConn).SyscallConn()
+	if err != nil {
+		return ctx
+	}
+	_ = raw.Control(func(descriptor uintptr) { // Without credentials every call is refused.
+		if peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+			ctx = context.WithValue(ctx, callerKey{}, snapshot.Credentials{UID: peer.Uid, GID: peer.Gid, Groups: getPeerGroups(descriptor)})
+		}
+	})
+	return ctx
+}
+
+// getPeerGroups returns the peer's supplementary groups, or none if it has more than maxPeerGroups. Package unix has no wrapper for this option.
+func getPeerGroups(descriptor uintptr) []uint32 {
+	const maxPeerGroups, groupSize = 1024, 4
+	var groups [maxPeerGroups]uint32
+	length := uint32(maxPeerGroups * groupSize)
+	if _, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PEERGROUPS, uintptr(unsafe.Pointer(&groups)), uintptr(unsafe.Pointer(&length)), 0); errno != 0 {
+		return nil
+	}
+	return slices.Clone(groups[:length/groupSize])
+}
+
+func hasCaller(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
+
+// getCaller returns the credentials of the client. The call table admits no call without them.
+func getCaller(ctx context.Context) snapshot.Credentials {
+	return ctx.Value(callerKey{}).(snapshot.Credentials)
+}
+
+// userNames caches one name for each user that has connected.
+var userNames sync.Map
+
+// getAuthor returns the default author of the caller's commits.
+func (s *service) getAuthor(ctx context.Context) string {
+	userID := strconv.FormatUint(uint64(getCaller(ctx).UID), 10)
+	name, ok := userNames.Load(userID)
+	if !ok {
+		name = userID
+		if account, err := user.LookupId(userID); err == nil {
+			name = account.Username
+		}
+		userNames.Store(userID, name)
+	}
+	return name.(string) + "@" + s.name
+}

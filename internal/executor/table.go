@@ -1,0 +1,238 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/fetch"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// maxMountCount keeps a session's live IDs within what one renewal can list.
+const maxMountCount = 16384
+
+var openMounts = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_mounts", Help: "Mounts on this executor."})
+
+// An instance is a directory's mount at one generation. A rebase replaces it.
+type instance struct {
+	id     id.Mount
+	record *pb.LocalMount
+	ledger *writeback.Ledger
+	// view and snapshot are nil until a stored instance is recovered.
+	view     *fetch.View
+	snapshot snapshot.Mount
+}
+
+const copyBackend = "copy"
+
+// copiedBase is the base of a mount that has its own copy of every file, which later damage to the cache cannot reach.
+type copiedBase struct{ *fetch.View }
+
+func (copiedBase) CheckIntegrity() error { return nil }
+
+// getBase returns nil while the instance has no view.
+func (i *instance) getBase() writeback.Base {
+	switch {
+	case i.view == nil:
+		return nil
+	case i.record.GetBackend() == copyBackend:
+		return copiedBase{i.view}
+	default:
+		return i.view
+	}
+}
+
+// checkCopiedBytes fails if the cache was damaged while the copy backend read from it.
+func (i *instance) checkCopiedBytes() error {
+	if i.record.GetBackend() == copyBackend {
+		if err := i.view.CheckIntegrity(); err != nil {
+			return apierror.New(apierror.Unavailable, "the cache was damaged during the mount, and the next mount fetches it again: %w", err)
+		}
+	}
+	return nil
+}
+
+// A mount is an entry of the mount table. One call at a time uses it.
+type mount struct {
+	directory string
+	lock      chan struct{}
+	// status is what other calls may read without the lock. It is nil until the mount is published.
+	status atomic.Pointer[mountStatus]
+
+	// The lock guards the other fields.
+	*instance
+	// rivals are the other stored instances of the directory after an interrupted rebase, until recovery finds the published one.
+	rivals []*instance
+	// recoveryErr says why the instance has no snapshot.
+	recoveryErr error
+	isRemoved   bool
+}
+
+type mountStatus struct {
+	id          id.Mount
+	record      *pb.LocalMount
+	base        writeback.Base
+	hasPending  bool
+	recoveryErr error
+}
+
+func (m *mount) listInstances() []*instance { return append([]*instance{m.instance}, m.rivals...) }
+
+func (m *mount) getStatus() *mountStatus {
+	return &mountStatus{id: m.id, record: m.record, base: m.getBase(), hasPending: m.ledger.HasPending(), recoveryErr: m.recoveryErr}
+}
+
+func (m *mount) publishStatus() {
+	if m.instance != nil {
+		m.status.Store(m.getStatus())
+	}
+}
+
+func (m *mount) acquire(ctx context.Context) error {
+	select {
+	case m.lock <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		if status := m.status.Load(); status != nil && status.hasPending {
+			return apierror.New(apierror.OutcomeUnknown, "another command is still resolving the last commit of %q", m.directory)
+		}
+		return apierror.New(apierror.Busy, "another command is still working on %q", m.directory)
+	}
+}
+
+func (m *mount) release() {
+	m.publishStatus()
+	<-m.lock
+}
+
+// mountTable maps directories, with their symbolic links resolved, to mounts.
+type mountTable struct {
+	mutex  sync.Mutex
+	mounts map[string]*mount
+}
+
+func newMountTable() *mountTable { return &mountTable{mounts: map[string]*mount{}} }
+
+// reserve returns the acquired mount at directory. If there was none, it adds one without an instance.
+func (t *mountTable) reserve(ctx context.Context, directory string) (*mount, error) {
+	for {
+		m, isNew, err := t.findOrAdd(directory)
+		if err != nil || isNew {
+			return m, err
+		}
+		if err := m.acquire(ctx); err != nil {
+			return nil, writeback.MarkUnapplied(err)
+		}
+		if !m.isRemoved {
+			return m, nil
+		}
+		m.release()
+	}
+}
+
+func (t *mountTable) findOrAdd(directory string) (m *mount, isNew bool, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if m := t.mounts[directory]; m != nil {
+		return m, false, nil
+	}
+	if outer := t.findOuter(directory); outer != "" {
+		return nil, false, apierror.New(apierror.InvalidArgument, "%q is inside the mount at %q", directory, outer)
+	}
+	if len(t.mounts) >= maxMountCount {
+		return nil, false, apierror.New(apierror.Busy, "this executor has its limit of %d mounts", maxMountCount)
+	}
+	m = t.add(directory)
+	m.lock <- struct{}{}
+	return m, true, nil
+}
+
+// add needs the mutex, unless the executor is not serving yet.
+func (t *mountTable) add(directory string) *mount {
+	m := &mount{directory: directory, lock: make(chan struct{}, 1)}
+	t.mounts[directory] = m
+	openMounts.Inc()
+	return m
+}
+
+// findOuter returns the directory of the mount that contains directory, or "". It needs the mutex.
+func (t *mountTable) findOuter(directory string) string {
+	for directory != "/" {
+		if directory = filepath.Dir(directory); t.mounts[directory] != nil {
+			return directory
+		}
+	}
+	return ""
+}
+
+// find returns the mount at a client's directory, not acquired.
+func (t *mountTable) find(clientDirectory []byte, caller snapshot.Credentials) (*mount, error) {
+	directory, err := cleanDirectory(clientDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if m := t.get(directory); m != nil {
+		return m, nil
+	}
+	if directory, err = snapshot.ResolvePath(directory, caller); err != nil {
+		return nil, err
+	}
+	if m := t.get(directory); m != nil {
+		return m, nil
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if outer := t.findOuter(directory); outer != "" {
+		return nil, apierror.New(apierror.NotFound, "%q is not the root of a mount; it is inside the mount at %q", directory, outer)
+	}
+	return nil, newNotMountedError(directory)
+}
+
+func newNotMountedError(directory string) error {
+	return apierror.New(apierror.NotFound, "this executor has no mount at %q", directory)
+}
+
+func (t *mountTable) get(directory string) *mount {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.mounts[directory]
+}
+
+// remove takes an acquired mount out of the table.
+func (t *mountTable) remove(m *mount) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	m.isRemoved = true
+	delete(t.mounts, m.directory)
+	openMounts.Dec()
+}
+
+// list returns the mounts in the order of their directories.
+func (t *mountTable) list() []*mount {
+	t.mutex.Lock()
+	mounts := slices.Collect(maps.Values(t.mounts))
+	t.mutex.Unlock()
+	slices.SortFunc(mounts, func(a, b *mount) int { return cmp.Compare(a.directory, b.directory) })
+	return mounts
+}
+
+func cleanDirectory(clientDirectory []byte) (string, error) {
+	directory := string(clientDirectory)
+	if !filepath.IsAbs(directory) || strings.IndexByte(directory, 0) >= 0 {
+		return "", apierror.New(apierror.InvalidArgument, "directory %q must be an absolute path without NUL", directory)
+	}
+	return filepath.Clean(directory), nil
+}

@@ -1,0 +1,180 @@
+package executor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/pathrules"
+	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// This file has the calls that involve no mount.
+
+type storageAPI = pbconnect.StorageServiceClient
+
+func (s *service) Create(ctx context.Context, request *pb.CreateRequest) (*pb.CreateResponse, error) {
+	if err := manifest.ValidateName("workspace", request.GetWorkspace()); err != nil {
+		return nil, err
+	}
+	var capture writeback.CaptureFunc
+	if len(request.GetSourceDirectory()) > 0 {
+		directory, err := cleanDirectory(request.GetSourceDirectory())
+		if err != nil {
+			return nil, err
+		}
+		capture = s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+			return snapshot.CaptureDirectory(ctx, directory, getCaller(ctx))
+		})
+	}
+	return s.writer.Import(ctx, &pb.CreateWorkspace{Name: request.GetWorkspace(), Author: s.getAuthor(ctx)}, request.GetRequestKey(), capture)
+}
+
+func (s *service) Fork(ctx context.Context, request *pb.ForkRequest) (*pb.CreateResponse, error) {
+	if err := cmp.Or(manifest.ValidateName("workspace", request.GetSource()), manifest.ValidateName("workspace", request.GetWorkspace())); err != nil {
+		return nil, err
+	}
+	result, err := s.storage.Submit(ctx, &pb.Command{RequestKey: request.GetRequestKey(), Operation: &pb.Command_ForkWorkspace{ForkWorkspace: &pb.ForkWorkspace{
+		Source: request.GetSource(), Generation: request.GetGeneration(), Name: request.GetWorkspace(), WorkspaceId: id.New[id.Workspace]().Bytes(), Author: s.getAuthor(ctx),
+	}}})
+	if apierror.HasCode(err, apierror.UploadExpired) {
+		err = apierror.New(apierror.Unavailable, "the fork was interrupted: %w", err)
+	}
+	return writeback.NewCreateResponse(result), err
+}
+
+func (s *service) Restore(ctx context.Context, request *pb.RestoreRequest) (*pb.GenerationResponse, error) {
+	if request.GetGeneration() == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "the generation to restore must be at least 1")
+	}
+	generation, err := s.writer.Restore(ctx, request, s.getAuthor(ctx))
+	return &pb.GenerationResponse{Generation: uint64(generation)}, err
+}
+
+func (s *service) Tag(ctx context.Context, request *pb.TagRequest) (*pb.GenerationResponse, error) {
+	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetTag{SetTag: &pb.SetTag{
+		Workspace: request.GetWorkspace(), Name: request.GetName(), Generation: request.GetGeneration(), Delete: request.GetDelete(),
+	}}})
+	return &pb.GenerationResponse{Generation: result.GetGeneration().GetGeneration()}, err
+}
+
+// Delete is refused while a pin exists. Unmounts release their pins in the background, so a refusal is checked again for a short time.
+func (s *service) Delete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_DeleteWorkspace{DeleteWorkspace: &pb.DeleteWorkspace{Workspace: request.GetWorkspace()}}})
+		if !apierror.HasCode(err, apierror.Busy) || attempt == maxDeleteAttempts || s.session.WaitForCloses(ctx) != nil {
+			return result.GetWorkspace(), err
+		}
+	}
+}
+
+const maxDeleteAttempts = 4
+
+func (s *service) Undelete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
+	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_UndeleteWorkspace{UndeleteWorkspace: &pb.UndeleteWorkspace{Workspace: request.GetWorkspace()}}})
+	return result.GetWorkspace(), err
+}
+
+func (s *service) Configure(ctx context.Context, request *pb.ConfigureRequest) (*pb.PathRules, error) {
+	if request.GetRules() == nil {
+		workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+		return cmp.Or(workspace.GetRules(), &pb.PathRules{}), err
+	}
+	if _, err := pathrules.New(request.GetRules()); err != nil {
+		return nil, err
+	}
+	_, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetRules{SetRules: &pb.SetRules{Workspace: request.GetWorkspace(), Rules: request.GetRules()}}})
+	return request.GetRules(), err
+}
+
+func (s *service) getWorkspace(ctx context.Context, name string) (*pb.WorkspaceInfo, error) {
+	if err := manifest.ValidateName("workspace", name); err != nil {
+		return nil, err
+	}
+	return writeback.Read(ctx, s.writer, storageAPI.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: name})
+}
+
+func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
+	return writeback.Read(ctx, s.writer, storageAPI.ListWorkspaces, request)
+}
+
+func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	return writeback.Read(ctx, s.writer, storageAPI.ReadLog, request)
+}
+
+func (s *service) ListOpenMounts(ctx context.Context, request *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
+	return writeback.Read(ctx, s.writer, storageAPI.ListOpenMounts, request)
+}
+
+func (s *service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	return s.storage.GetClusterStatus(ctx)
+}
+
+func (s *service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffResponse, error) {
+	if request.GetFromGeneration() == 0 || request.GetToGeneration() == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "generations start at 1, and the request has %d and %d", request.GetFromGeneration(), request.GetToGeneration())
+	}
+	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+	if err != nil {
+		return nil, err
+	}
+	page, err := s.storage.ReadManifest(ctx, &pb.ReadManifestRequest{WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration()})
+	if err != nil {
+		return nil, err
+	}
+	if len(page.GetExisted()) != len(page.GetEntries()) {
+		return nil, errors.New("storage sent a difference whose lists have different lengths")
+	}
+	response := &pb.DiffResponse{}
+	for index, entry := range page.GetEntries() {
+		response.Changes = append(response.Changes, writeback.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
+	}
+	return response, nil
+}
+
+func (s *service) Collect(ctx context.Context, request *pb.CollectRequest) (*pb.CollectResponse, error) {
+	if err := s.session.WaitForCloses(ctx); err != nil {
+		return nil, writeback.MarkUnapplied(err)
+	}
+	return storageclient.CallLeader(ctx, s.storage, func(ctx context.Context, api storageAPI) (*pb.CollectResponse, error) {
+		return api.Collect(ctx, request)
+	})
+}
+
+func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
+	return storageclient.CallLeader(ctx, s.storage, func(ctx context.Context, api storageAPI) (*pb.VerifyResponse, error) { return api.Verify(ctx, request) })
+}
+
+func (s *service) Prefetch(ctx context.Context, request *pb.WorkspaceRequest) (*pb.GenerationResponse, error) {
+	p, err := s.openPin(ctx, &pb.OpenMount{Workspace: request.GetWorkspace()})
+	if err != nil {
+		return nil, err
+	}
+	defer s.session.CloseMount(p.mountID)
+	view, err := s.fetcher.OpenView(ctx, p.request)
+	if err != nil {
+		return nil, err
+	}
+	view.Release()
+	return &pb.GenerationResponse{Generation: uint64(p.request.Generation)}, nil
+}
+
+func (s *service) Locate(ctx context.Context, request *pb.WorkspaceRequest) (*pb.LocateResponse, error) {
+	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+	if err != nil {
+		return nil, err
+	}
+	workspaceID, err := id.FromBytes[id.Workspace](workspace.GetId())
+	if err != nil {
+		return nil, err
+	}
+	executors, err := s.fetcher.Locate(ctx, workspaceID)
+	return &pb.LocateResponse{Executors: executors}, err
+}

@@ -1,0 +1,162 @@
+package writeback
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/storage/reservation"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+var (
+	writerCount = flag.Int("writers", 150, "the number of concurrent writers")
+	seedCount   = flag.Int("seeds", 3, "the number of random merge histories on each backend")
+)
+
+// commitConcurrently mounts one generation for each writer, edits each mount, and then commits them all at once.
+func commitConcurrently(w *workspace, options client.CommitOptions, edit func(index int, directory string) error) []client.CommitResult {
+	ctx, paths, results := w.t.Context(), make([]string, *writerCount), make([]client.CommitResult, *writerCount)
+	var editors, committers errgroup.Group
+	editors.SetLimit(8)
+	for index := range paths {
+		paths[index] = w.cluster.NewPath()
+		editors.Go(func() error {
+			if _, err := w.getClient(index).Mount(ctx, w.name, paths[index], client.MountOptions{}); err != nil {
+				return err
+			}
+			return edit(index, paths[index])
+		})
+	}
+	require.NoError(w.t, editors.Wait())
+	start := time.Now()
+	for index, path := range paths {
+		committers.Go(func() (err error) {
+			results[index], err = w.getClient(index).Commit(ctx, path, options)
+			return err
+		})
+	}
+	require.NoError(w.t, committers.Wait())
+	w.t.Logf("%d commits took %v", len(paths), time.Since(start))
+	return results
+}
+
+func requireConsecutive(t *testing.T, results []client.CommitResult, maxAttempts int) {
+	slices.SortFunc(results, func(a, b client.CommitResult) int { return int(a.Generation) - int(b.Generation) })
+	for index, result := range results {
+		require.EqualValues(t, index+2, result.Generation)
+		require.LessOrEqual(t, result.Attempts, maxAttempts)
+	}
+}
+
+func TestDisjointWritersNeedOneAttempt(t *testing.T) {
+	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "")
+	results := commitConcurrently(w, plain, func(index int, directory string) error {
+		if err := os.Mkdir(filepath.Join(directory, "notes"), 0o755); err != nil {
+			return err
+		}
+		return os.WriteFile(filepath.Join(directory, "notes", strconv.Itoa(index)), []byte("note"), 0o644)
+	})
+	requireConsecutive(t, results, 1)
+	require.Len(t, w.readHead(), *writerCount)
+}
+
+func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
+	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "echo header > memory")
+	// All records end in the same line, which a merge must not collapse.
+	formatRecord := func(index int) string { return fmt.Sprintf("record %d\nend\n", index) }
+	results := commitConcurrently(w, union, func(index int, directory string) error {
+		return os.WriteFile(filepath.Join(directory, "memory"), []byte("header\n"+formatRecord(index)), 0o644)
+	})
+	records := make([]string, len(results))
+	for index, result := range results {
+		records[result.Generation-2] = formatRecord(index)
+	}
+	require.Equal(t, "header\n"+strings.Join(records, ""), w.readHead()["memory"])
+	requireConsecutive(t, results, 2)
+}
+
+func TestRerunsOfACounterTakeTurns(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w := newWorkspace(t, cluster, "echo 0 > counter")
+	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: 1}
+	var rerunCount atomic.Int64
+	var group errgroup.Group
+	for index := range *writerCount {
+		group.Go(func() error {
+			executionCount := 0
+			_, err := w.getClient(index).Run(t.Context(), w.name, options, func(_ context.Context, mount client.Mount) error {
+				path := filepath.Join(mount.Path, "counter")
+				content, err := os.ReadFile(path)
+				if err != nil {
+					return err
+				}
+				if executionCount++; executionCount == 2 && rerunCount.Add(1) == 1 {
+					time.Sleep(reservation.Timeout * 3 / 2)
+				}
+				value, err := strconv.Atoi(strings.TrimSpace(string(content)))
+				if err != nil {
+					return err
+				}
+				return os.WriteFile(path, fmt.Appendln(nil, value+1), 0o644)
+			})
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Positive(t, rerunCount.Load())
+	require.Equal(t, fmt.Sprintln(*writerCount), w.readHead()["counter"])
+}
+
+func TestPausedHolderDoesNotBlockOthers(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w := newWorkspace(t, cluster, "echo 1 > a")
+	held, err := w.getClient(0).Reserve(t.Context(), w.name, []string{"a"})
+	require.NoError(t, err)
+	defer held.Release()
+	cluster.Executors[0].Pause()
+	require.EqualValues(t, 2, w.change("echo 2 > a"))
+}
+
+func TestRestoreLandsAmidCommits(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "echo 1 > a")
+	w.change("echo 2 > a")
+	var isDone atomic.Bool
+	var group errgroup.Group
+	for index := range 8 {
+		r := w.mount(index, "")
+		group.Go(func() error {
+			for count := 0; !isDone.Load(); count++ {
+				if err := os.WriteFile(filepath.Join(r.Path, fmt.Sprint(index, "-", count)), nil, 0o644); err != nil {
+					return err
+				}
+				if _, err := r.client.Commit(t.Context(), r.Path, plain); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	restored, err := w.getClient(0).Restore(ctx, w.name, 1, client.RestoreOptions{})
+	isDone.Store(true)
+	require.NoError(t, err)
+	require.NoError(t, group.Wait())
+	require.Equal(t, files{"a": "1\n"}, w.mountWith(1, client.MountOptions{Generation: restored}).readFiles())
+}
