@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"io/fs"
 	"regexp"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -34,6 +35,10 @@ func ValidateName(kind, name string) error {
 	}
 	if !namePattern.MatchString(name) {
 		return apierror.New(apierror.InvalidArgument, "%s name %q must start with a letter, digit or _ and may also contain . @ + : / -", kind, name)
+	}
+	// Callers use names as directory names, so two names must never mean one path.
+	if !fs.ValidPath(name) {
+		return apierror.New(apierror.InvalidArgument, "%s name %q has an empty, . or .. component", kind, name)
 	}
 	return nil
 }

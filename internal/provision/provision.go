@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -70,6 +71,9 @@ func validateMember(member *pb.Member) error {
 }
 
 func validateNames(name, zone string) error {
+	if strings.Contains(name, "/") {
+		return apierror.New(apierror.InvalidArgument, "node name %q must not contain /", name)
+	}
 	return cmp.Or(manifest.ValidateName("node", name), manifest.ValidateName("zone", zone))
 }
 

@@ -17,16 +17,25 @@ import (
 // helperName is argv[0] of this executable when it prepares a namespace. Its arguments are DIRECTORY AT OWNER CMD...
 const helperName = "snapws-namespace-helper"
 
-// newHelperCommand asks for a new mount namespace. Without CAP_SYS_ADMIN that
-// takes a user namespace, in which the user keeps the same IDs.
-func newHelperCommand(spec Spec, attributes *syscall.SysProcAttr) *exec.Cmd {
+// CanMount reports whether this process has CAP_SYS_ADMIN.
+func CanMount() bool {
+	capabilities, err := capability.NewPid2(0)
+	return err == nil && capabilities.Load() == nil && capabilities.Get(capability.EFFECTIVE, capability.CAP_SYS_ADMIN)
+}
+
+// RequestNamespace makes a new process start in its own mount namespace. Without CAP_SYS_ADMIN
+// that takes a user namespace, in which the user keeps the same IDs.
+func RequestNamespace(attributes *syscall.SysProcAttr) {
 	attributes.Cloneflags = unix.CLONE_NEWNS
-	if capabilities, err := capability.NewPid2(0); err != nil || capabilities.Load() != nil || !capabilities.Get(capability.EFFECTIVE, capability.CAP_SYS_ADMIN) {
+	if !CanMount() {
 		attributes.Cloneflags |= unix.CLONE_NEWUSER
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: os.Geteuid(), HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: os.Getegid(), HostID: os.Getegid(), Size: 1}}
 		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT}
 	}
+}
+
+func newHelperCommand(spec Spec) *exec.Cmd {
 	owner := ""
 	if spec.Owner != nil {
 		owner = fmt.Sprintf("%d:%d", spec.Owner.UID, spec.Owner.GID)

@@ -112,7 +112,8 @@ func start(spec Spec) (*os.Process, error) {
 	}
 	command := exec.Command(spec.Argv[0], spec.Argv[1:]...)
 	if spec.At != "" {
-		command = newHelperCommand(spec, attributes)
+		command = newHelperCommand(spec)
+		RequestNamespace(attributes)
 	} else if command.Dir = spec.Directory; spec.Owner != nil {
 		attributes.Credential = &syscall.Credential{Uid: spec.Owner.UID, Gid: spec.Owner.GID}
 	}
