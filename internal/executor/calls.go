@@ -10,9 +10,9 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/internal/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -29,11 +29,11 @@ const (
 )
 
 var (
-	callSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	callSeconds = metrics.Factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "snapws_executor_request_seconds", Help: "Duration of the calls on the executor's socket, by method and error code.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2.5, 14),
 	}, []string{"method", "code"})
-	runningCalls = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_executor_running_requests", Help: "Calls on the executor's socket that have not ended."})
+	runningCalls = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_executor_running_requests", Help: "Calls on the executor's socket that have not ended."})
 )
 
 // callTable is the interceptor that admits, bounds, measures and logs each call.

@@ -11,20 +11,20 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/fetch"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // maxMountCount keeps a session's live IDs within what one renewal can list.
 const maxMountCount = 16384
 
-var openMounts = promauto.NewGauge(prometheus.GaugeOpts{Name: "snapws_mounts", Help: "Mounts on this executor."})
+var openMounts = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_mounts", Help: "Mounts on this executor."})
 
 // An instance is a directory's mount at one generation. A rebase replaces it.
 type instance struct {

@@ -2,17 +2,18 @@ package writeback
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quillfern/snapws/internal/metrics"
 )
 
 var (
-	uploadedBytes = promauto.NewCounter(prometheus.CounterOpts{
+	uploadedBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
 		Name: "snapws_upload_bytes_total", Help: "Uncompressed bytes that this executor uploaded in packs.",
 	})
-	commitAttempts = promauto.NewCounterVec(prometheus.CounterOpts{
+	commitAttempts = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_commit_attempts_total", Help: "Deltas that storage judged for this executor, by verdict.",
 	}, []string{"verdict"})
-	reservationWaitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+	reservationWaitSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "snapws_reservation_wait_seconds", Help: "Time that this executor's writers waited for their turn.",
 		Buckets: prometheus.ExponentialBuckets(0.001, 4, 10),
 	})

@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/metrics"
 )
 
-var imageEntriesTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+var imageEntriesTotal = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 	Name: "snapws_overlay_image_entries_total",
 	Help: "Entries written into EROFS images.",
 }, []string{"layer"})
