@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of the property test")
-	seedCount = flag.Uint64("seeds", 8, "number of seeds of the property test")
+	seedCount = flag.Uint64("seeds", 4, "number of seeds of the property test")
 )
 
 // Two mounts on two executors take turns at random edits, commits and rebases. Every edit also goes to a

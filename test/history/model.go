@@ -66,16 +66,22 @@ func (s *mountState) buildProposal(operation *Operation) proposal {
 	return p
 }
 
-// applyProposal returns generation number with the proposal's changes on top. Its journal lines follow upstream's.
-func (m *model) applyProposal(p proposal, number uint64) (tree.Listing, []byte) {
-	content, journal := m.generations[number].content.toListing(), m.generations[number].journal
+// applyDelta returns generation number with the proposal's entries on top.
+func (m *model) applyDelta(p proposal, number uint64) tree.Listing {
+	content := m.generations[number].content.toListing()
 	for changedPath, change := range p.delta {
 		if content[changedPath] = change[1]; !change[1].Exists() {
 			delete(content, changedPath)
 		}
 	}
+	return content
+}
+
+// applyProposal is applyDelta, except that the proposal's journal lines follow upstream's.
+func (m *model) applyProposal(p proposal, number uint64) (tree.Listing, []byte) {
+	content, journal := m.applyDelta(p, number), m.generations[number].journal
 	if p.JournalTail != "" {
-		if p.Kind != Commit || number != m.getHead() {
+		if p.Kind != Commit {
 			journal = slices.Clip(journal) // Only the next generation may extend the shared array.
 		}
 		journal = append(journal, p.JournalTail...)
@@ -121,8 +127,7 @@ func (m *model) judgeProposal(p proposal, head uint64) (result verdict) {
 			}
 		}
 	}
-	p.JournalTail = ""
-	content, _ := m.applyProposal(p, head)
+	content := m.applyDelta(p, head)
 	for entryPath := range content {
 		if parent := path.Dir(entryPath); parent != "." && !content[parent].Mode.IsDir() {
 			return verdict{"the result has no parent directory for " + entryPath, true}

@@ -255,6 +255,10 @@ func DetachMounts(directory string) error {
 
 func (c *Cluster) cleanUp() {
 	c.t.Helper()
+	// Pausing first keeps the nodes from logging each other's exit.
+	for _, node := range c.ListNodes() {
+		node.Pause()
+	}
 	for _, node := range c.ListNodes() {
 		node.shutDown()
 	}
