@@ -25,7 +25,7 @@ const (
 	// More bytes in flight would only delay the first ones, which peers and lazy reads wait for.
 	batchCount    = 4
 	batchDuration = 200 * time.Millisecond
-	minBatchBytes = 512 << 10
+	minBatchBytes = 2 << 20
 	maxBatchBytes = 32 << 20
 
 	progressInterval = 100 * time.Millisecond
@@ -215,11 +215,19 @@ func (d *download) deliver(hash chunk.Hash, data []byte) error {
 
 // takeBatch marks as requested about byteCount bytes of the missing refs from position
 // on, and returns them with the position after them. The caller holds the mutex.
+//
+// Small chunks are compressed together, and two batches that cut such a frame both read all of
+// it. A maximal chunk has its own frame, so a large batch grows up to twofold to end with one.
 func (d *download) takeBatch(position int, byteCount int64) ([]chunk.Ref, int) {
 	var batch []chunk.Ref
-	for ; position < len(d.refs) && byteCount > 0; position++ {
+	maxBytes := byteCount
+	if byteCount >= minBatchBytes {
+		maxBytes *= 2
+	}
+	for taken, done := int64(0), false; position < len(d.refs) && !done; position++ {
 		if ref := d.refs[position]; !d.requested[position] && !d.workspace.HasChunk(ref.Hash) {
-			d.requested[position], batch, byteCount = true, append(batch, ref), byteCount-int64(ref.Size)
+			d.requested[position], batch, taken = true, append(batch, ref), taken+int64(ref.Size)
+			done = taken >= maxBytes || taken >= byteCount && ref.Size == chunk.MaxSize
 		}
 	}
 	return batch, position
@@ -233,7 +241,7 @@ func (d *download) readFromStorage() error {
 	group, ctx := errgroup.WithContext(d.ctx)
 	group.SetLimit(batchCount)
 	var batchBytes atomic.Int64
-	batchBytes.Store(2 * minBatchBytes)
+	batchBytes.Store(minBatchBytes)
 	for position := 0; position < len(d.refs) && ctx.Err() == nil; {
 		var batch []chunk.Ref
 		d.mutex.Lock()
