@@ -38,7 +38,9 @@ while it is stopped, and it recovers them when it starts.`,
 	flags := command.Flags()
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` at which other executors reach --listen")
 	flags.StringVar(&config.SocketGroup, "socket-group", "", "also open the socket to this `group`")
-	addSizeFlag(flags, &config.CacheSize, "cache-size", "bound on the cache, in `BYTES` or as in 200GB")
+	addSizeFlag(flags, &config.CacheSize, "cache-size", "bound on the cache, in `BYTES` or as in 200GB (default half of its file system)")
+	flags.BoolVar(&config.DisablePeerSharing, "no-peer-sharing", false, "read from storage only, and serve no other executor")
+	addSizeFlag(flags, &config.PeerUploadRate, "peer-upload-rate", "cap on the `BYTES` per second sent to other executors (default none)")
 	addChoiceFlag(command, &config.Backend, "backend", "how snapshots are built (default auto)", "auto", "overlay", "copy")
 	return command
 }

@@ -50,6 +50,12 @@ type Config struct {
 	Backend string
 	// CacheSize bounds the cache, in bytes.
 	CacheSize int64
+	// DisablePeerSharing makes the executor read from storage only, and serve no peer. It saves the tracker request of a cold
+	// mount, and is off because storage then sends one copy per executor. Set it where executors cannot reach one another.
+	// See journal/peer-sharing.md.
+	DisablePeerSharing bool
+	// PeerUploadRate is fetch.Config.UploadRateLimit.
+	PeerUploadRate int64
 }
 
 // service implements pbconnect.ExecutorServiceHandler.
@@ -118,9 +124,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	packs := packclient.New(httpClient, s.storage, self.Zone)
+	peerAddress := cmp.Or(config.AdvertiseAddress, peerListener.Addr().String())
+	if config.DisablePeerSharing {
+		peerAddress = ""
+	}
 	if s.fetcher, err = fetch.Open(fetch.Config{
 		Directory: filepath.Join(s.dataDirectory, "cache"), SizeLimit: config.CacheSize, Identity: self,
-		AdvertiseAddress: cmp.Or(config.AdvertiseAddress, peerListener.Addr().String()), Storage: s.storage, Packs: packs,
+		AdvertiseAddress: peerAddress, UploadRateLimit: config.PeerUploadRate, Storage: s.storage, Packs: packs,
 	}); err != nil {
 		return err
 	}
