@@ -94,7 +94,7 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 	}
 	addGroup("Runs and mounts", a.newRunCommand(), a.newMountCommand(), a.newStatusCommand(), a.newCommitCommand(),
 		a.newRebaseCommand(), a.newUnmountCommand(), a.newMountsCommand())
-	addGroup("Workspaces", a.newCreateCommand(), a.newListCommand(), a.newForkCommand(), a.newDeleteCommand(), a.newUndeleteCommand(),
+	addGroup("Workspaces", a.newCreateCommand(), a.newImportCommand(), a.newListCommand(), a.newForkCommand(), a.newDeleteCommand(), a.newUndeleteCommand(),
 		a.newConfigCommand(), a.newPrefetchCommand(), a.newLocateCommand())
 	addGroup("History", a.newLogCommand(), a.newDiffCommand(), a.newRestoreCommand(), a.newTagCommand(), a.newExportCommand())
 	addGroup("Operations", a.newStorageCommand(), a.newExecutorCommand(), a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand(), a.newBackupCommand())
