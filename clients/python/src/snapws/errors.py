@@ -1,0 +1,83 @@
+"""One exception for each error code of the API."""
+
+from collections.abc import Sequence
+from typing import ClassVar
+
+from .results import Conflict
+
+
+class SnapwsError(Exception):
+    """Base class. Unless the error is OutcomeUnknownError, nothing was committed or discarded."""
+
+    code: ClassVar[str] = "internal"
+    retryable: ClassVar[bool] = False
+
+
+class NotFoundError(SnapwsError):
+    code = "not_found"
+
+
+class AlreadyExistsError(SnapwsError):
+    code = "already_exists"
+
+
+class InvalidArgumentError(SnapwsError):
+    code = "invalid_argument"
+
+
+class LimitExceededError(SnapwsError):
+    code = "limit_exceeded"
+
+
+class PermissionDeniedError(SnapwsError):
+    code = "permission_denied"
+
+
+class UncommittedChangesError(SnapwsError):
+    """The mount was left in place. Commit it, or unmount it with discard=True."""
+
+    code = "uncommitted_changes"
+
+
+class BaseExpiredError(SnapwsError):
+    """The mount's lease expired. It keeps its changes: rebase it, or commit with to_fork."""
+
+    code = "base_expired"
+
+
+class InternalError(SnapwsError):
+    code = "internal"
+
+
+class ConflictError(SnapwsError):
+    """The commit or rebase was refused. The mount keeps its changes."""
+
+    code = "conflict"
+
+    def __init__(self, message: str, conflicts: Sequence[Conflict] = ()) -> None:
+        super().__init__(message)
+        self.conflicts = list(conflicts)
+
+
+class UnavailableError(SnapwsError):
+    """The request will never be applied, and can be repeated."""
+
+    code = "unavailable"
+    retryable = True
+
+
+class BusyError(SnapwsError):
+    code = "busy"
+    retryable = True
+
+
+class NoSpaceError(SnapwsError):
+    code = "no_space"
+    retryable = True
+
+
+class OutcomeUnknownError(SnapwsError):
+    """The request may be applied. Another commit of the mount, or a repeat with its request_id, gives the result."""
+
+    code = "outcome_unknown"
+    retryable = True

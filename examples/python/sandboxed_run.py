@@ -1,0 +1,34 @@
+"""Run an untrusted command in bubblewrap, as a user other than root, and commit its changes if it succeeds.
+
+The command sees the snapshot at /workspace and the host's /usr. It has no network, and cannot reach
+the executor's socket or any other mount.
+
+Usage: python sandboxed_run.py WORKSPACE COMMAND...
+"""
+
+import os
+import subprocess
+import sys
+
+import snapws
+
+NOBODY = 65534
+SANDBOX = """
+    bwrap --unshare-all --die-with-parent --new-session --clearenv --setenv PATH /usr/bin
+    --ro-bind /usr /usr --symlink usr/bin /bin --symlink usr/lib /lib --symlink usr/lib64 /lib64
+    --dev /dev --tmpfs /tmp --chdir /workspace
+"""
+
+
+def main(workspace: str, command: list[str]) -> None:
+    # A supervisor that runs as root gives the files, and the process, to another user.
+    owner = (NOBODY, NOBODY) if os.geteuid() == 0 else None
+    credentials = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if owner else {}
+    with snapws.Client() as client, client.mount(workspace, owner=owner) as mount:
+        # After a failure, the with block keeps a mount that has changes, and the exception names it.
+        subprocess.run([*SANDBOX.split(), "--bind", mount.path, "/workspace", *command], check=True, **credentials)
+        print(f"committed generation {mount.commit(merge='text').generation}")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], sys.argv[2:])
