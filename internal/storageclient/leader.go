@@ -75,7 +75,8 @@ func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context
 		}
 		if failure.Code != apierror.Busy && ctx.Err() == nil {
 			c.suspectNodeUnlessFollower(target, failure)
-			if !c.redirectLeader(target.member.GetId(), failure.LeaderID) {
+			// A node that knows no leader may be cut off or recovering, and would be the next target again.
+			if !c.redirectLeader(target.member.GetId(), failure.LeaderID) || failure.LeaderID == 0 {
 				c.pollLeader(ctx, nil, minPollInterval)
 			}
 		}
