@@ -36,7 +36,7 @@ while it is stopped, and it recovers them when it starts.`,
 			return executor.Run(ctx, config)
 		})
 	flags := command.Flags()
-	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` at which other executors reach --listen")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`address` at which other executors reach --listen (default the local address that faces storage)")
 	flags.StringVar(&config.SocketGroup, "socket-group", "", "also open the socket to this `group`")
 	addSizeFlag(flags, &config.CacheSize, "cache-size", "bound on the cache, in `BYTES` or as in 200GB (default half of its file system)")
 	flags.BoolVar(&config.DisablePeerSharing, "no-peer-sharing", false, "read from storage only, and serve no other executor")

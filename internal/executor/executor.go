@@ -124,7 +124,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	packs := packclient.New(httpClient, s.storage, self.Zone)
-	peerAddress := cmp.Or(config.AdvertiseAddress, peerListener.Addr().String())
+	peerAddress := config.AdvertiseAddress
+	if peerAddress == "" {
+		peerAddress = findPeerAddress(peerListener, s.storage.GetMembership())
+	}
 	if config.DisablePeerSharing {
 		peerAddress = ""
 	}
