@@ -217,7 +217,7 @@ func TestPausedRunKeepsItsBase(t *testing.T) {
 	base := w.readHead()
 	r := w.mount(0, "")
 	cluster.Executors[0].Pause()
-	for start := time.Now(); time.Since(start) < *pauseDuration; {
+	for start := time.Now(); time.Since(start) < *pauseDuration; time.Sleep(*pauseDuration / 100) {
 		w.change(replaceAll)
 		w.change(replaceAll)
 		w.collectUntilLogLength(2)
