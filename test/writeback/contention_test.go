@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -132,31 +133,43 @@ func TestPausedHolderDoesNotBlockOthers(t *testing.T) {
 	require.EqualValues(t, 2, w.change("echo 2 > a"))
 }
 
-func TestRestoreLandsAmidCommits(t *testing.T) {
-	t.Parallel()
-	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "echo 1 > a")
-	w.change("echo 2 > a")
+// startStorm has several mounts append to the file "log" until the returned function is called.
+func startStorm(w *workspace) (stop func()) {
 	var isDone atomic.Bool
 	var group errgroup.Group
 	for index := range 8 {
 		r := w.mount(index, "")
 		group.Go(func() error {
-			for count := 0; !isDone.Load(); count++ {
-				if err := os.WriteFile(filepath.Join(r.Path, fmt.Sprint(index, "-", count)), nil, 0o644); err != nil {
+			for count, content := 0, ""; !isDone.Load(); count++ {
+				content += fmt.Sprintln(index, count)
+				if err := os.WriteFile(filepath.Join(r.Path, "log"), []byte(content), 0o644); err != nil {
 					return err
 				}
-				if _, err := r.client.Commit(t.Context(), r.Path, plain); err != nil {
+				if _, err := r.client.Commit(w.t.Context(), r.Path, union); err != nil && !errors.Is(err, client.ErrConflict) {
 					return err
 				}
 			}
 			return nil
 		})
 	}
+	return func() {
+		isDone.Store(true)
+		require.NoError(w.t, group.Wait())
+	}
+}
+
+func TestStagedCommitAndRestoreLandAmidAStorm(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "touch log")
+	r := w.mount(0, "mkdir d; seq -f d/%g 5000 | xargs touch; echo large >> log")
+	defer startStorm(w)()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
-	restored, err := w.getClient(0).Restore(ctx, w.name, 1, client.RestoreOptions{})
-	isDone.Store(true)
+	result, err := r.client.Commit(ctx, r.Path, union)
 	require.NoError(t, err)
-	require.NoError(t, group.Wait())
-	require.Equal(t, files{"a": "1\n"}, w.mountWith(1, client.MountOptions{Generation: restored}).readFiles())
+	require.LessOrEqual(t, result.Attempts, 2)
+
+	restored, err := r.client.Restore(ctx, w.name, 1, client.RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, files{"log": ""}, w.mountWith(1, client.MountOptions{Generation: restored}).readFiles())
 }

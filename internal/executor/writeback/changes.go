@@ -145,12 +145,12 @@ func (l *Ledger) isSideEffectOfRead(ctx context.Context, capture *snapshot.Captu
 		return false, nil
 	}
 	after, err := readFile(c.after, func(index int) ([]byte, error) { return capture.ReadChunk(ctx, c.after, index, nil) })
-	if err != nil {
-		return false, err
+	var before []byte
+	if err == nil {
+		before, err = l.readSaved(ctx, c.before)
 	}
-	before, err := l.readSaved(ctx, c.before)
-	if apierror.HasCode(err, apierror.NotFound) {
-		return false, nil // The lease expired and the saved index was collected.
+	if apierror.HasCode(err, apierror.Busy) || apierror.HasCode(err, apierror.NotFound) {
+		return false, nil // git is still writing the index, or the saved one was collected after the lease expired.
 	}
 	return err == nil && pathrules.IsSameGitIndex(before, after), err
 }

@@ -198,10 +198,10 @@ func (c *commit) attempt(ctx context.Context, p *proposal, reservationID []byte)
 	})
 	if err == nil {
 		commitAttempts.WithLabelValues("accepted").Inc()
-		c.markReservationEnded(reservationID)
+		c.endReservation(reservationID, c.uploader.hasStage())
 	} else if apierror.HasCode(err, apierror.Conflict) {
 		commitAttempts.WithLabelValues("conflict").Inc()
-		c.markReservationEnded(reservationID)
+		c.endReservation(reservationID, c.uploader.hasStage())
 	}
 	c.attemptCount++
 	return response, err
@@ -216,7 +216,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	command.RequestKey = c.request.GetRequestKey()
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
 		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: c.preconditions,
-		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: reservationID,
+		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
 		Provisional: c.request.GetProvisional() || c.request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE,
 	}}
 	response := c.newResponse(p)

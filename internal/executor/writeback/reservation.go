@@ -67,10 +67,24 @@ func (w *Writer) callReserve(ctx context.Context, request *pb.ReserveRequest) (*
 // Done is closed when the reservation is no longer renewed.
 func (r *Reservation) Done() <-chan struct{} { return r.done }
 
-// markReservationEnded records that a commit ended a reservation, so that it is neither renewed nor released.
-func (w *Writer) markReservationEnded(reservationID []byte) {
-	if value, ok := w.reservations.Load(string(reservationID)); ok {
-		r := value.(*Reservation)
+// selectReservationID returns the reservation that a commit of payload names. The leader ends it with the commit's first
+// log entry, and a stage takes several to publish. So a staged commit names none, and its reservation is released afterwards.
+func selectReservationID(payload *pb.Payload, reservationID []byte) []byte {
+	if len(payload.GetStageId()) > 0 {
+		return nil
+	}
+	return reservationID
+}
+
+// endReservation follows the verdict on a commit that had the reservation, which may be nil.
+func (w *Writer) endReservation(reservationID []byte, wasStaged bool) {
+	value, ok := w.reservations.Load(string(reservationID))
+	if !ok {
+		return
+	}
+	if r := value.(*Reservation); wasStaged {
+		r.Release()
+	} else {
 		r.end.Do(r.stopRenewal)
 	}
 }

@@ -72,6 +72,7 @@ func (w *Writer) attemptRestore(ctx context.Context, request *pb.RestoreRequest,
 	if commit.Payload, err = u.buildPayload(ctx, writes, nil); err != nil {
 		return nil, err
 	}
+	commit.ReservationId = selectReservationID(commit.GetPayload(), commit.GetReservationId())
 	commit.Preconditions = []*pb.Precondition{{BaseGeneration: headGeneration}}
 	return w.storage.Submit(ctx, &pb.Command{RequestKey: request.GetRequestKey(), Operation: &pb.Command_Commit{Commit: commit}})
 }

@@ -83,9 +83,11 @@ func (u *uploader) addSource(generation manifest.Generation, entry manifest.Entr
 	}
 }
 
+func (u *uploader) hasStage() bool { return !u.stageID.IsZero() }
+
 // releaseStage ends the uploader's hold on its stage. The next renewal aborts a stage that was not published.
 func (u *uploader) releaseStage() {
-	if !u.stageID.IsZero() {
+	if u.hasStage() {
 		u.session.Release(u.stageID)
 		u.stageID = id.Stage{}
 	}

@@ -1,0 +1,53 @@
+package writeback
+
+import (
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("this test needs root to act as other users")
+	}
+	t.Parallel()
+	const socketGroup, owner, neighbor, outsider = 61000, 61001, 61002, 61003
+	cluster := testcluster.Start(t, testcluster.Config{ExecutorFlags: []string{"--socket-group", strconv.Itoa(socketGroup)}})
+	executor := cluster.Executors[0]
+	// The development cluster keeps its sockets in private directories.
+	socket := cluster.NewPath()
+	require.NoError(t, os.Link(executor.Socket, socket))
+	runAs := func(userID uint32, arguments ...string) string {
+		command := exec.Command(cluster.Binary, append(arguments, "--json", "--socket", socket)...)
+		credential := &syscall.Credential{Uid: userID, Gid: userID, Groups: []uint32{socketGroup}}
+		if userID == outsider {
+			credential.Groups = nil
+		}
+		command.Dir, command.SysProcAttr = "/", &syscall.SysProcAttr{Credential: credential}
+		output, _ := command.Output() // The output has the error.
+		return string(output)
+	}
+	w := newWorkspace(t, cluster, "echo 1 > a")
+	r := w.mountWith(0, client.MountOptions{Owner: &client.Owner{UID: owner, GID: owner}}).execute("echo 2 > a")
+
+	require.Contains(t, runAs(outsider, "list"), "permission_denied")
+	require.Contains(t, runAs(neighbor, "list"), w.name)
+	require.NotContains(t, runAs(neighbor, "mounts"), r.ID)
+	for _, arguments := range [][]string{
+		{"status", r.Path}, {"commit", r.Path}, {"rebase", r.Path}, {"unmount", r.Path, "--discard"},
+		{"mount", w.name, cluster.NewPath()}, // Its parent belongs to root.
+		{"mount", w.name, cluster.NewPath(), "--owner", "0:0"},
+		{"create", "copied", "--from", r.Path},
+	} {
+		require.Contains(t, runAs(neighbor, arguments...), "permission_denied", arguments)
+	}
+	require.Contains(t, runAs(owner, "commit", r.Path), `"changed":true`)
+	require.Equal(t, strconv.Itoa(owner)+"@"+executor.Name, w.readLog()[0].Author)
+}
