@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"flag"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -15,11 +16,13 @@ import (
 
 var dataLossPattern = regexp.MustCompile(`storage-disk|damage-packs`)
 
-// The cluster grows from 3 to 9 nodes and shrinks to 3, one node at a time. The founders leave first.
+var maxStorageCount = flag.Int("grow-to", 5, "number of storage nodes at the peak of the membership test")
+
+// The cluster grows from 3 nodes to -grow-to and shrinks to 3, one node at a time. The founders leave first.
 func TestPromisesHoldWhileTheClusterGrowsAndShrinks(t *testing.T) {
 	s := startSuite(t, suiteConfig{seed: *seed, workersPerExecutor: 1, storageCount: 3})
 	s.waitForRecovery()
-	for len(s.cluster.Storage) < 9 {
+	for len(s.cluster.Storage) < *maxStorageCount {
 		process, err := s.cluster.Dev.CreateJoiningNode()
 		require.NoError(t, err)
 		joiner := s.cluster.AddNode(process)

@@ -53,7 +53,7 @@ func (s *Store) monitorPeers(ctx context.Context) {
 	for delay := time.Duration(0); wakeup(nil).wait(ctx, delay); delay = probeInterval {
 		s.probePeers(ctx)
 		view := s.getClusterView()
-		if current := fmt.Sprint(view.membership, view.isCounted, len(view.writable), view.isStable); current != previous {
+		if current := fmt.Sprint(view.membership, view.isCounted, len(view.writable), view.isStable, view.isRepaired); current != previous {
 			previous = current
 			s.placementWakeup.signal()
 		}
@@ -95,13 +95,15 @@ type clusterView struct {
 	isCounted map[uint64]bool
 	// reachable are the members that have caught up and answer. writable are the counted ones among them that accept shards.
 	reachable, writable []*pb.Member
-	// isStable is set if no membership change is in progress and every counted member is writable and repaired.
+	// isStable is set if no membership change is in progress and every counted member is reachable.
 	isStable bool
+	// isRepaired is set if every counted member reports that it has its shards.
+	isRepaired bool
 }
 
 func (s *Store) getClusterView() clusterView {
 	membership := s.config.Replica.GetMembership()
-	view := clusterView{membership: membership, failureCount: redundancy.CountToleratedFailures(membership), isCounted: map[uint64]bool{}, isStable: true}
+	view := clusterView{membership: membership, failureCount: redundancy.CountToleratedFailures(membership), isCounted: map[uint64]bool{}, isStable: true, isRepaired: true}
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	for _, member := range membership.GetMembers() {
@@ -119,7 +121,7 @@ func (s *Store) getClusterView() clusterView {
 			continue
 		}
 		view.isCounted[member.GetId()] = true
-		view.isStable = view.isStable && state.status.GetWritable() && state.status.GetRepaired()
+		view.isStable, view.isRepaired = view.isStable && state.status != nil, view.isRepaired && state.status.GetRepaired()
 		if state.status.GetWritable() {
 			view.writable = append(view.writable, member)
 		}

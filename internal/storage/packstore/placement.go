@@ -102,11 +102,11 @@ func (s *Store) improvePacks(ctx context.Context, isForced func(*pb.Pack) bool, 
 		if !view.isStable {
 			return errScanStopped
 		}
-		if !view.isCoordinator(s.config.NodeID, record) || !view.isDurable(record) {
+		if !view.isDurable(record) {
 			return nil
 		}
 		plan := view.planImprovement(record, layout, s.isCoded(record, layout, isForced(record)))
-		if plan == nil {
+		if plan == nil || !view.isCoordinator(s.config.NodeID, record) {
 			return nil
 		}
 		if len(plan.writes) > 0 {

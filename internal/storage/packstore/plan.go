@@ -70,11 +70,13 @@ func (v clusterView) planRepair(record *pb.Pack, layout pack.Layout, isCoded boo
 // shards. It returns nil if the pack has both.
 func (v clusterView) planImprovement(record *pb.Pack, layout pack.Layout, isCoded bool) *placementPlan {
 	dataShards := v.chooseDataShards(isCoded)
-	if dataShards != layout.DataShards {
+	// While a member's disk is full, only a change that saves space is made.
+	if dataShards > layout.DataShards || dataShards < layout.DataShards && len(v.writable) == len(v.isCounted) {
 		return v.planWrites(layout.Derive(dataShards, v.failureCount), nil, nil)
 	}
-	requiredCount := dataShards + v.failureCount
-	if len(record.GetShards()) == requiredCount {
+	// A surplus shard may stand in for one that a recovering member has not rebuilt yet.
+	requiredCount := layout.DataShards + v.failureCount
+	if len(record.GetShards()) == requiredCount || !v.isRepaired {
 		return nil
 	}
 	kept, holders := v.listCountedShards(record)

@@ -274,6 +274,24 @@ func TestBackgroundReencodingWaitsForSealAge(t *testing.T) {
 	require.Equal(t, 2, countCoded())
 }
 
+func TestFullDiskDoesNotStopOrUndoErasureCoding(t *testing.T) {
+	cluster := packtest.Start(t, 5, packstore.Config{})
+	cluster.CreateWorkspace(packtest.GenerateContent(1, 1<<20))
+	cluster.Maintain()
+	cluster.Nodes[1].Disk.UsedBytes.Store(99 << 30)
+	cluster.CreateWorkspace(packtest.GenerateContent(2, 1<<20))
+	listDataShards := func() (counts []uint32) {
+		cluster.Maintain()
+		for _, record := range cluster.ListPacks() {
+			counts = append(counts, record.GetDataShards())
+		}
+		return counts
+	}
+	require.ElementsMatch(t, []uint32{3, 2}, listDataShards())
+	cluster.Nodes[1].Disk.UsedBytes.Store(0)
+	require.Equal(t, []uint32{3, 3}, listDataShards())
+}
+
 // blockedWriter holds a response, and so its admission slot.
 type blockedWriter struct {
 	http.ResponseWriter
