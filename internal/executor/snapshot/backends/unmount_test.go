@@ -1,0 +1,95 @@
+package backends
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+)
+
+var errUncommitted = apierror.New(apierror.UncommittedChanges, "the mount has changes")
+
+func (f *fixture) replace(mount testMount, base *testBase, check func(*snapshot.Capture) error) error {
+	spec := f.newSpec(base)
+	spec.Target, spec.Replaces, spec.CheckReplaced = mount.Target, mount.Mount, check
+	_, err := f.backend.Mount(f.Context(), spec)
+	return err
+}
+
+// checkBusyWhileRunning checks that a process keeps a mount busy, and can still write to it afterwards.
+func checkBusyWhileRunning(f *fixture, arguments ...string) {
+	base := f.createBase("mkdir d")
+	mount := f.mount(base)
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), "TARGET="+mount.Target, "OTHER="+f.createSource(""))
+	stop := f.startProcess(command)
+	f.requireCode(mount.Unmount(f.Context(), nil), apierror.Busy)
+	f.requireCode(f.replace(mount, base, nil), apierror.Busy)
+	require.NoError(f, stop())
+	f.requireChanges(mount, "+d/late")
+	require.NoError(f, mount.Unmount(f.Context(), nil))
+}
+
+func TestProcessKeepsMountBusy(t *testing.T) {
+	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
+		checkBusyWhileRunning(f, "sh", "-ec", `cd $TARGET/d; echo; cat; touch late`)
+		checkBusyWhileRunning(f, "sh", "-ec", `exec 3>$TARGET/d/late; echo; cat; echo >&3`)
+	})
+}
+
+func TestSandboxKeepsMountBusy(t *testing.T) {
+	requireRoot(t)
+	if output, err := exec.Command("unshare", "--mount", "true").CombinedOutput(); err != nil {
+		t.Skipf("cannot create a mount namespace: %v: %s", err, output)
+	}
+	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
+		checkBusyWhileRunning(f, "unshare", "--mount", "sh", "-ec", `cd $TARGET/d; echo; cat; touch late`)
+		checkBusyWhileRunning(f, "unshare", "--mount", "sh", "-ec", `mount --bind $TARGET/d $OTHER; echo; cat; touch $OTHER/late`)
+		checkBusyWhileRunning(f, "unshare", "--mount", "sh", "-ec", `mount --bind $TARGET $TARGET; echo; cat; touch $TARGET/d/late`)
+		checkBusyWhileRunning(f, "sh", "-ec", `mount --bind $TARGET $OTHER; echo; cat; touch $OTHER/d/late; umount $OTHER`)
+
+		// A namespace that merely inherited the mount does not block the unmount, and cannot write afterwards.
+		spec := f.newSpec(f.createBase("mkdir d"))
+		require.NoError(f, os.Mkdir(spec.Target, 0o700))
+		mount := f.mountSpec(spec)
+		stop := f.startProcess(exec.Command("unshare", "--mount", "sh", "-c", fmt.Sprintf(`echo; cat; ! touch %s/d/late 2>/dev/null`, mount.Target)))
+		require.NoError(f, mount.Unmount(f.Context(), nil))
+		require.NoError(f, stop())
+	})
+}
+
+func TestUnmountChecksTheFinalContent(t *testing.T) {
+	forEachVariant(t, allVariants, func(f *fixture) {
+		base := f.createBase("echo 1 >file")
+		for _, end := range []func(testMount, func(*snapshot.Capture) error) error{
+			func(mount testMount, check func(*snapshot.Capture) error) error {
+				return mount.Unmount(f.Context(), check)
+			},
+			func(mount testMount, check func(*snapshot.Capture) error) error { return f.replace(mount, base, check) },
+		} {
+			mount := f.mount(base)
+			var writeErrors []error
+			// A write that lands after one check must be seen by another, and none may land after the last.
+			err := end(mount, func(capture *snapshot.Capture) error {
+				writeErrors = append(writeErrors, writeFile(mount.Target+"/late", "1"))
+				if listChanges(base, capture) != "" {
+					return errUncommitted
+				}
+				return nil
+			})
+			f.requireCode(err, apierror.UncommittedChanges)
+			require.NoError(f, writeErrors[0])
+			lastErr := writeErrors[len(writeErrors)-1]
+			require.True(f, errors.Is(lastErr, unix.EROFS) || errors.Is(lastErr, unix.ENOENT), "%v", lastErr)
+			f.runScript(mount.Target, "echo 2 >file")
+			f.requireChanges(mount, "~file +late")
+		}
+	})
+}
