@@ -1,0 +1,79 @@
+package fanout
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+var fileCount = flag.Int("files", 80_000, "number of files, of 25 kB on average, in BenchmarkColdMount")
+
+// BenchmarkColdMount times a mount on an empty executor and then reads: of 100 scattered files on one thread, or of all on eight.
+func BenchmarkColdMount(b *testing.B) {
+	cluster := testcluster.Start(b, testcluster.Config{ExecutorCount: 4, Backend: testcluster.Overlay})
+	holder, executor := cluster.Executors[0], cluster.Executors[3] // They share a zone.
+	spec, source := tree.NewSpec(1, *fileCount, int64(*fileCount)*25_000), cluster.NewPath()
+	require.NoError(b, tree.Generate(source, spec))
+	cluster.Create("ws", source)
+	require.NoError(b, os.RemoveAll(source))
+
+	readFiles := func(b *testing.B, directory string, count, threadCount int) {
+		var group errgroup.Group
+		group.SetLimit(threadCount)
+		for index := range count {
+			expected := spec.GetFile(index * *fileCount / count)
+			group.Go(func() error {
+				file, err := os.Open(filepath.Join(directory, expected.Path))
+				if err != nil {
+					return err
+				}
+				defer file.Close()
+				if size, err := io.Copy(io.Discard, file); err != nil || size != expected.Size {
+					return fmt.Errorf("read %d of %d bytes of %q: %w", size, expected.Size, expected.Path, err)
+				}
+				return nil
+			})
+		}
+		require.NoError(b, group.Wait())
+	}
+	for _, origin := range []string{"peer", "storage"} {
+		if origin == "peer" {
+			_, err := holder.Client.Prefetch(b.Context(), "ws")
+			require.NoError(b, err)
+		} else {
+			holder.Wipe()
+		}
+		for _, lazy := range []bool{false, true} {
+			for _, reads := range []struct{ count, threadCount int }{{100, 1}, {*fileCount, 8}} {
+				b.Run(fmt.Sprintf("from=%s/lazy=%t/files=%d", origin, lazy, reads.count), func(b *testing.B) {
+					var mountTime time.Duration
+					for b.Loop() {
+						b.StopTimer()
+						executor.Wipe()
+						executor.Restart()
+						b.StartTimer()
+						start := time.Now()
+						mount := cluster.Mount(executor, "ws", client.MountOptions{Lazy: lazy})
+						mountTime += time.Since(start)
+						readFiles(b, mount.Path, reads.count, reads.threadCount)
+					}
+					b.ReportMetric(mountTime.Seconds()/float64(b.N), "mount-s")
+					b.ReportMetric(executor.ReadMetric("process_cpu_seconds_total"), "cpu-s")
+					b.ReportMetric(executor.ReadMetric("process_resident_memory_bytes")/1e6, "rss-MB")
+					b.ReportMetric(executor.ReadMetric("snapws_fetch_bytes_total")/1e6, "fetched-MB")
+				})
+			}
+		}
+	}
+}
