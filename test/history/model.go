@@ -103,7 +103,37 @@ type verdict struct {
 }
 
 // judgeProposal applies the commit rules to the proposal as if head were the newest generation.
-func (m *model) judgeProposal(p proposal, head uint64) (result verdict) {
+func (m *model) judgeProposal(p proposal, head uint64) verdict {
+	content := m.applyDelta(p, head)
+	for entryPath := range content {
+		if parent := path.Dir(entryPath); parent != "." && !content[parent].Mode.IsDir() {
+			return verdict{"the result has no parent directory for " + entryPath, true}
+		}
+	}
+	if p.Kind == Rebase {
+		return m.compareContent(p, head)
+	}
+	return m.compareHistory(p, head)
+}
+
+// compareContent judges a rebase, which is a three-way merge: a path that upstream changed and reverted does not conflict.
+func (m *model) compareContent(p proposal, head uint64) (result verdict) {
+	headContent := m.generations[head].content.toListing()
+	for changedPath, own := range p.delta {
+		switch upstream := headContent[changedPath]; {
+		case upstream.HasSameContent(own[0]), p.IsUnion && changedPath == JournalPath:
+		case upstream.HasSameContent(own[1]) && !upstream.Mode.IsRegular() || !upstream.Exists() && !own[1].Exists():
+			// Both sides have the same directory, link or deletion. Equal edits of a file must conflict: two increments are not one.
+			result.mayRefuse = true
+		default:
+			return verdict{"upstream changed " + changedPath, true}
+		}
+	}
+	return result
+}
+
+// compareHistory judges a commit, for which every upstream change counts.
+func (m *model) compareHistory(p proposal, head uint64) (result verdict) {
 	headContent := m.generations[head].content.toListing()
 	for number := p.mountGeneration + 1; number <= head; number++ {
 		isForeign := m.generations[number].operation.MountPath != p.MountPath
@@ -125,12 +155,6 @@ func (m *model) judgeProposal(p proposal, head uint64) (result verdict) {
 			default:
 				return verdict{"upstream changed " + changedPath, true}
 			}
-		}
-	}
-	content := m.applyDelta(p, head)
-	for entryPath := range content {
-		if parent := path.Dir(entryPath); parent != "." && !content[parent].Mode.IsDir() {
-			return verdict{"the result has no parent directory for " + entryPath, true}
 		}
 	}
 	return result
