@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"time"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -32,7 +33,8 @@ type Mount struct {
 	Labels     map[string]string `json:"labels"`
 	Backend    string            `json:"backend"`
 	// MissingBytes is the size of what the cache lacked when the mount began.
-	MissingBytes int64 `json:"missing_bytes"`
+	MissingBytes int64     `json:"missing_bytes"`
+	MountedTime  time.Time `json:"mounted_time"`
 	// Problem says why the mount needs attention. It is empty if the mount is healthy.
 	Problem string `json:"problem,omitempty"`
 }
@@ -41,6 +43,7 @@ func convertMount(info *pb.MountInfo) Mount {
 	return Mount{
 		ID: info.GetMountId(), Path: string(info.GetDirectory()), Workspace: info.GetWorkspace(), Generation: info.GetGeneration(),
 		Labels: convertLabels(info.GetLabels()), Backend: info.GetBackend(), MissingBytes: info.GetMissingBytes(), Problem: info.GetProblem(),
+		MountedTime: time.Unix(0, info.GetMountedNs()).UTC(),
 	}
 }
 
@@ -73,11 +76,19 @@ func (c *Client) ListMounts(ctx context.Context) ([]Mount, error) {
 	return convertAll(response.GetMounts(), convertMount), err
 }
 
+// SetDraining makes the executor refuse new mounts, or accept them again, and returns the number of its mounts.
+func (c *Client) SetDraining(ctx context.Context, draining bool) (int, error) {
+	response, err := query(ctx, c, c.service.SetDraining, &pb.SetDrainingRequest{Draining: draining})
+	return int(response.GetMountCount()), err
+}
+
 // Status lists a mount's uncommitted changes.
 type Status struct {
 	Generation uint64        `json:"generation"`
 	Changes    []Change      `json:"changes"`
 	Skipped    []SkippedPath `json:"skipped"`
+	// Problem is as in Mount.
+	Problem string `json:"problem,omitempty"`
 }
 
 // GetStatus returns the uncommitted changes of the mount at directory.
@@ -87,7 +98,7 @@ func (c *Client) GetStatus(ctx context.Context, directory string) (Status, error
 		return Status{}, err
 	}
 	response, err := query(ctx, c, c.service.GetStatus, &pb.GetStatusRequest{Directory: path})
-	return Status{response.GetGeneration(), convertAll(response.GetChanges(), convertChange), convertAll(response.GetSkipped(), convertSkipped)}, err
+	return Status{response.GetGeneration(), convertAll(response.GetChanges(), convertChange), convertAll(response.GetSkipped(), convertSkipped), response.GetProblem()}, err
 }
 
 // MergeMode says how to resolve a conflict in a text file.

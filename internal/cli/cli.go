@@ -97,7 +97,8 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 	addGroup("Workspaces", a.newCreateCommand(), a.newImportCommand(), a.newListCommand(), a.newForkCommand(), a.newDeleteCommand(), a.newUndeleteCommand(),
 		a.newConfigCommand(), a.newPrefetchCommand(), a.newLocateCommand())
 	addGroup("History", a.newLogCommand(), a.newDiffCommand(), a.newRestoreCommand(), a.newTagCommand(), a.newExportCommand())
-	addGroup("Operations", a.newStorageCommand(), a.newExecutorCommand(), a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand(), a.newDoctorCommand(), a.newBackupCommand())
+	addGroup("Operations", a.newStorageCommand(), a.newExecutorCommand(), a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand(), a.newDoctorCommand(),
+		a.newDrainCommand(), a.newCleanupCommand(), a.newBackupCommand())
 	addGroup("Development", a.newDevCommand(), a.newDemoCommand(), a.newBenchCommand())
 	root.AddCommand(a.newVersionCommand())
 

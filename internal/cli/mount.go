@@ -51,6 +51,9 @@ func (a *app) newStatusCommand() *cobra.Command {
 				}
 				out.printChanges(status.Changes)
 				out.printSkipped(status.Skipped)
+				if status.Problem != "" {
+					out.printLine("This mount needs attention: %s", status.Problem)
+				}
 			})
 		})
 }

@@ -40,7 +40,7 @@ var (
 type callTable struct {
 	mutex        sync.Mutex
 	runningCount int
-	isDraining   bool
+	isStopping   bool
 	running      sync.WaitGroup
 	trackers     map[string]*progress.Tracker
 }
@@ -99,7 +99,7 @@ func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.
 func (t *callTable) admit(requestID string, tracker *progress.Tracker) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isDraining {
+	if t.isStopping {
 		return apierror.New(apierror.Unavailable, "the executor is stopping")
 	}
 	if t.runningCount == maxConcurrentCalls {
@@ -125,10 +125,10 @@ func (t *callTable) finish(requestID string, tracker *progress.Tracker) {
 	}
 }
 
-// drain refuses new calls and waits for the running ones.
-func (t *callTable) drain() {
+// stop refuses new calls and waits for the running ones.
+func (t *callTable) stop() {
 	t.mutex.Lock()
-	t.isDraining = true
+	t.isStopping = true
 	t.mutex.Unlock()
 	t.running.Wait()
 }

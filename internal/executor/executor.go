@@ -160,6 +160,9 @@ func Run(ctx context.Context, config Config) (err error) {
 			if !isReady.Load() {
 				return errors.New("the executor is recovering its mounts")
 			}
+			if s.mounts.isDraining.Load() {
+				return errDraining
+			}
 			return nil
 		})
 	})

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -73,7 +75,7 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 	}
 	return &pb.LocalMount{
 		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), Lazy: request.GetLazy() && s.backend.Name() != copyBackend, Owner: owner, Creator: creator, CreatorGroups: caller.Groups,
-		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(),
+		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(), MountedNs: time.Now().UnixNano(),
 	}, s.store.CheckSpace(0)
 }
 
@@ -249,11 +251,19 @@ func (s *service) ListMounts(ctx context.Context, _ *pb.ListMountsRequest) (*pb.
 	return response, nil
 }
 
+func (s *service) SetDraining(ctx context.Context, request *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+	if userID := getCaller(ctx).UID; userID != 0 && int(userID) != os.Geteuid() {
+		return nil, apierror.New(apierror.PermissionDenied, "only root or the executor's user may drain it, and the caller is user %d", userID)
+	}
+	s.mounts.isDraining.Store(request.GetDraining())
+	return &pb.SetDrainingResponse{MountCount: uint32(len(s.mounts.list()))}, nil
+}
+
 func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	record := status.record
 	info := &pb.MountInfo{
 		MountId: record.GetPublicId(), Directory: record.GetDirectory(), Workspace: record.GetWorkspace().GetName(),
-		Generation: record.GetGeneration(), Labels: record.GetLabels(), Backend: record.GetBackend(),
+		Generation: record.GetGeneration(), Labels: record.GetLabels(), Backend: record.GetBackend(), MountedNs: record.GetMountedNs(),
 	}
 	var damage error
 	if status.base != nil {

@@ -91,7 +91,7 @@ func (s *service) serveSocket(ctx context.Context, listener net.Listener) error 
 	server := &http.Server{Handler: mux, ConnContext: addCaller, Protocols: &http.Protocols{}}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	defer s.calls.drain()
+	defer s.calls.stop()
 	return transport.ServeHTTP(ctx, listener, server)
 }
 

@@ -26,6 +26,8 @@ const maxMountCount = 16384
 
 var openMounts = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_mounts", Help: "Mounts on this executor."})
 
+var errDraining = apierror.New(apierror.Unavailable, "the executor is draining, and takes no new mounts")
+
 // An instance is a directory's mount at one generation. A rebase replaces it.
 type instance struct {
 	id     id.Mount
@@ -122,6 +124,8 @@ func (m *mount) release() {
 type mountTable struct {
 	mutex  sync.Mutex
 	mounts map[string]*mount
+	// isDraining refuses new entries.
+	isDraining atomic.Bool
 }
 
 func newMountTable() *mountTable { return &mountTable{mounts: map[string]*mount{}} }
@@ -151,6 +155,9 @@ func (t *mountTable) findOrAdd(directory string) (m *mount, isNew bool, err erro
 	}
 	if outer := t.findOuter(directory); outer != "" {
 		return nil, false, apierror.New(apierror.InvalidArgument, "%q is inside the mount at %q", directory, outer)
+	}
+	if t.isDraining.Load() {
+		return nil, false, errDraining
 	}
 	if len(t.mounts) >= maxMountCount {
 		return nil, false, apierror.New(apierror.Busy, "this executor has its limit of %d mounts", maxMountCount)

@@ -550,6 +550,7 @@ type MountInfo struct {
 	MissingBytes int64 `protobuf:"varint,7,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	// Why the mount needs attention. Empty if it is healthy.
 	Problem       string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
+	MountedNs     int64  `protobuf:"varint,9,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -638,6 +639,13 @@ func (x *MountInfo) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *MountInfo) GetMountedNs() int64 {
+	if x != nil {
+		return x.MountedNs
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -1252,6 +1260,95 @@ func (x *ListMountsResponse) GetMounts() []*MountInfo {
 	return nil
 }
 
+type SetDrainingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Draining      bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrainingRequest) Reset() {
+	*x = SetDrainingRequest{}
+	mi := &file_executor_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrainingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrainingRequest) ProtoMessage() {}
+
+func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
+func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetDrainingRequest) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+type SetDrainingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Includes the mounts that are being made, and those of other users.
+	MountCount    uint32 `protobuf:"varint,1,opt,name=mount_count,json=mountCount,proto3" json:"mount_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDrainingResponse) Reset() {
+	*x = SetDrainingResponse{}
+	mi := &file_executor_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDrainingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDrainingResponse) ProtoMessage() {}
+
+func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
+func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetDrainingResponse) GetMountCount() uint32 {
+	if x != nil {
+		return x.MountCount
+	}
+	return 0
+}
+
 type HoldReservationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -1262,7 +1359,7 @@ type HoldReservationRequest struct {
 
 func (x *HoldReservationRequest) Reset() {
 	*x = HoldReservationRequest{}
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1371,7 @@ func (x *HoldReservationRequest) String() string {
 func (*HoldReservationRequest) ProtoMessage() {}
 
 func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1384,7 @@ func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationRequest.ProtoReflect.Descriptor instead.
 func (*HoldReservationRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{19}
+	return file_executor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HoldReservationRequest) GetWorkspace() string {
@@ -1313,7 +1410,7 @@ type HoldReservationResponse struct {
 
 func (x *HoldReservationResponse) Reset() {
 	*x = HoldReservationResponse{}
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1422,7 @@ func (x *HoldReservationResponse) String() string {
 func (*HoldReservationResponse) ProtoMessage() {}
 
 func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1435,7 @@ func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationResponse.ProtoReflect.Descriptor instead.
 func (*HoldReservationResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{20}
+	return file_executor_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldReservationResponse) GetReservationId() []byte {
@@ -1357,7 +1454,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1466,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1479,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{21}
+	return file_executor_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -1403,7 +1500,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1512,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1525,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{22}
+	return file_executor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Progress) GetPhase() string {
@@ -1463,7 +1560,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1572,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1585,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{23}
+	return file_executor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiffRequest) GetWorkspace() string {
@@ -1521,7 +1618,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1630,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1643,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{24}
+	return file_executor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DiffResponse) GetChanges() []*PathChange {
@@ -1568,7 +1665,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1677,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1690,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{25}
+	return file_executor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ForkRequest) GetSource() string {
@@ -1635,7 +1732,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1744,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1757,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{26}
+	return file_executor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RestoreRequest) GetWorkspace() string {
@@ -1696,7 +1793,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1805,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1818,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{27}
+	return file_executor_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TagRequest) GetWorkspace() string {
@@ -1763,7 +1860,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1872,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1885,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{28}
+	return file_executor_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfigureRequest) GetWorkspace() string {
@@ -1815,7 +1912,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1924,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1937,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{29}
+	return file_executor_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportRequest) GetWorkspace() string {
@@ -1867,7 +1964,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1976,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1989,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{30}
+	return file_executor_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -1914,7 +2011,7 @@ type ExecutorLocation struct {
 
 func (x *ExecutorLocation) Reset() {
 	*x = ExecutorLocation{}
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2023,7 @@ func (x *ExecutorLocation) String() string {
 func (*ExecutorLocation) ProtoMessage() {}
 
 func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2036,7 @@ func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorLocation.ProtoReflect.Descriptor instead.
 func (*ExecutorLocation) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{31}
+	return file_executor_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExecutorLocation) GetName() string {
@@ -1979,7 +2076,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2088,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2101,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{32}
+	return file_executor_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LocateResponse) GetExecutors() []*ExecutorLocation {
@@ -2022,7 +2119,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2131,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2144,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{33}
+	return file_executor_proto_rawDescGZIP(), []int{35}
 }
 
 var File_executor_proto protoreflect.FileDescriptor
@@ -2096,7 +2193,7 @@ const file_executor_proto_rawDesc = "" +
 	"requestKey\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x02\n" +
 	"\tMountInfo\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1c\n" +
@@ -2107,7 +2204,9 @@ const file_executor_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2 .snapws.v1.MountInfo.LabelsEntryR\x06labels\x12\x18\n" +
 	"\abackend\x18\x06 \x01(\tR\abackend\x12#\n" +
 	"\rmissing_bytes\x18\a \x01(\x03R\fmissingBytes\x12\x18\n" +
-	"\aproblem\x18\b \x01(\tR\aproblem\x1a9\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1d\n" +
+	"\n" +
+	"mounted_ns\x18\t \x01(\x03R\tmountedNs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
@@ -2159,7 +2258,12 @@ const file_executor_proto_rawDesc = "" +
 	"\x0fUnmountResponse\"\x13\n" +
 	"\x11ListMountsRequest\"B\n" +
 	"\x12ListMountsResponse\x12,\n" +
-	"\x06mounts\x18\x01 \x03(\v2\x14.snapws.v1.MountInfoR\x06mounts\"L\n" +
+	"\x06mounts\x18\x01 \x03(\v2\x14.snapws.v1.MountInfoR\x06mounts\"0\n" +
+	"\x12SetDrainingRequest\x12\x1a\n" +
+	"\bdraining\x18\x01 \x01(\bR\bdraining\"6\n" +
+	"\x13SetDrainingResponse\x12\x1f\n" +
+	"\vmount_count\x18\x01 \x01(\rR\n" +
+	"mountCount\"L\n" +
 	"\x16HoldReservationRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\fR\x05paths\"@\n" +
@@ -2226,7 +2330,7 @@ const file_executor_proto_rawDesc = "" +
 	"\tMergeMode\x12\x13\n" +
 	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
 	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x022\xc2\r\n" +
+	"\x10MERGE_MODE_UNION\x10\x022\x90\x0e\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x126\n" +
 	"\x05Mount\x12\x17.snapws.v1.MountRequest\x1a\x14.snapws.v1.MountInfo\x12F\n" +
@@ -2235,7 +2339,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x06Rebase\x12\x18.snapws.v1.RebaseRequest\x1a\x19.snapws.v1.RebaseResponse\x12@\n" +
 	"\aUnmount\x12\x19.snapws.v1.UnmountRequest\x1a\x1a.snapws.v1.UnmountResponse\x12I\n" +
 	"\n" +
-	"ListMounts\x12\x1c.snapws.v1.ListMountsRequest\x1a\x1d.snapws.v1.ListMountsResponse\x12Z\n" +
+	"ListMounts\x12\x1c.snapws.v1.ListMountsRequest\x1a\x1d.snapws.v1.ListMountsResponse\x12L\n" +
+	"\vSetDraining\x12\x1d.snapws.v1.SetDrainingRequest\x1a\x1e.snapws.v1.SetDrainingResponse\x12Z\n" +
 	"\x0fHoldReservation\x12!.snapws.v1.HoldReservationRequest\x1a\".snapws.v1.HoldReservationResponse0\x01\x12A\n" +
 	"\vGetProgress\x12\x1d.snapws.v1.GetProgressRequest\x1a\x13.snapws.v1.Progress\x12U\n" +
 	"\x0eListWorkspaces\x12 .snapws.v1.ListWorkspacesRequest\x1a!.snapws.v1.ListWorkspacesResponse\x12@\n" +
@@ -2268,7 +2373,7 @@ func file_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_executor_proto_goTypes = []any{
 	(MergeMode)(0),                  // 0: snapws.v1.MergeMode
 	(*WorkspaceRequest)(nil),        // 1: snapws.v1.WorkspaceRequest
@@ -2290,42 +2395,44 @@ var file_executor_proto_goTypes = []any{
 	(*UnmountResponse)(nil),         // 17: snapws.v1.UnmountResponse
 	(*ListMountsRequest)(nil),       // 18: snapws.v1.ListMountsRequest
 	(*ListMountsResponse)(nil),      // 19: snapws.v1.ListMountsResponse
-	(*HoldReservationRequest)(nil),  // 20: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil), // 21: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),      // 22: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                // 23: snapws.v1.Progress
-	(*DiffRequest)(nil),             // 24: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),            // 25: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),             // 26: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),          // 27: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),              // 28: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),        // 29: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),           // 30: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),          // 31: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),        // 32: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),          // 33: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil), // 34: snapws.v1.GetClusterStatusRequest
-	nil,                             // 35: snapws.v1.MountRequest.LabelsEntry
-	nil,                             // 36: snapws.v1.MountInfo.LabelsEntry
-	(*PathRules)(nil),               // 37: snapws.v1.PathRules
-	(*ListWorkspacesRequest)(nil),   // 38: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),          // 39: snapws.v1.ReadLogRequest
-	(*CollectRequest)(nil),          // 40: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),           // 41: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),   // 42: snapws.v1.ListOpenMountsRequest
-	(*ListWorkspacesResponse)(nil),  // 43: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),         // 44: snapws.v1.ReadLogResponse
-	(*WorkspaceInfo)(nil),           // 45: snapws.v1.WorkspaceInfo
-	(*CollectResponse)(nil),         // 46: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),          // 47: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),           // 48: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),  // 49: snapws.v1.ListOpenMountsResponse
+	(*SetDrainingRequest)(nil),      // 20: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),     // 21: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),  // 22: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil), // 23: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),      // 24: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                // 25: snapws.v1.Progress
+	(*DiffRequest)(nil),             // 26: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),            // 27: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),             // 28: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),          // 29: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),              // 30: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),        // 31: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),           // 32: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),          // 33: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),        // 34: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),          // 35: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil), // 36: snapws.v1.GetClusterStatusRequest
+	nil,                             // 37: snapws.v1.MountRequest.LabelsEntry
+	nil,                             // 38: snapws.v1.MountInfo.LabelsEntry
+	(*PathRules)(nil),               // 39: snapws.v1.PathRules
+	(*ListWorkspacesRequest)(nil),   // 40: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),          // 41: snapws.v1.ReadLogRequest
+	(*CollectRequest)(nil),          // 42: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),           // 43: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),   // 44: snapws.v1.ListOpenMountsRequest
+	(*ListWorkspacesResponse)(nil),  // 45: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),         // 46: snapws.v1.ReadLogResponse
+	(*WorkspaceInfo)(nil),           // 47: snapws.v1.WorkspaceInfo
+	(*CollectResponse)(nil),         // 48: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),          // 49: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),           // 50: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),  // 51: snapws.v1.ListOpenMountsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
 	7,  // 1: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	35, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
-	36, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	37, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	38, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
 	4,  // 4: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
 	3,  // 5: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
 	0,  // 6: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
@@ -2334,8 +2441,8 @@ var file_executor_proto_depIdxs = []int32{
 	3,  // 9: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
 	9,  // 10: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
 	4,  // 11: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	37, // 12: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	32, // 13: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	39, // 12: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	34, // 13: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
 	5,  // 14: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
 	8,  // 15: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
 	10, // 16: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
@@ -2343,51 +2450,53 @@ var file_executor_proto_depIdxs = []int32{
 	14, // 18: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
 	16, // 19: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
 	18, // 20: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	20, // 21: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	22, // 22: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	38, // 23: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	39, // 24: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	24, // 25: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	26, // 26: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	27, // 27: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	28, // 28: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	1,  // 29: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 30: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.WorkspaceRequest
-	29, // 31: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	30, // 32: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	1,  // 33: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 34: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	40, // 35: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	41, // 36: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	34, // 37: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	42, // 38: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	6,  // 39: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	9,  // 40: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	11, // 41: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	13, // 42: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	15, // 43: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	17, // 44: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	19, // 45: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	21, // 46: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	23, // 47: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	43, // 48: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	44, // 49: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	25, // 50: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	6,  // 51: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 52: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 53: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	45, // 54: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	45, // 55: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	37, // 56: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	31, // 57: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 58: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	33, // 59: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	46, // 60: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	47, // 61: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	48, // 62: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	49, // 63: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	39, // [39:64] is the sub-list for method output_type
-	14, // [14:39] is the sub-list for method input_type
+	20, // 21: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	22, // 22: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	24, // 23: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	40, // 24: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	41, // 25: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	26, // 26: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	28, // 27: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	29, // 28: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	30, // 29: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	1,  // 30: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	1,  // 31: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.WorkspaceRequest
+	31, // 32: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	32, // 33: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	1,  // 34: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	1,  // 35: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	42, // 36: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	43, // 37: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	36, // 38: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	44, // 39: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	6,  // 40: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	9,  // 41: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	11, // 42: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	13, // 43: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	15, // 44: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	17, // 45: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	19, // 46: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	21, // 47: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	23, // 48: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	25, // 49: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	45, // 50: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	46, // 51: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	27, // 52: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	6,  // 53: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	2,  // 54: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	2,  // 55: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	47, // 56: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	47, // 57: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	39, // 58: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	33, // 59: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	2,  // 60: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	35, // 61: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	48, // 62: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	49, // 63: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	50, // 64: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	51, // 65: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	40, // [40:66] is the sub-list for method output_type
+	14, // [14:40] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -2407,7 +2516,7 @@ func file_executor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,7 @@ type LocalMount struct {
 	RequestKey    string            `protobuf:"bytes,13,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	Backend       string            `protobuf:"bytes,14,opt,name=backend,proto3" json:"backend,omitempty"`
 	CreatorGroups []uint32          `protobuf:"varint,15,rep,packed,name=creator_groups,json=creatorGroups,proto3" json:"creator_groups,omitempty"`
+	MountedNs     int64             `protobuf:"varint,16,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *LocalMount) GetCreatorGroups() []uint32 {
 		return x.CreatorGroups
 	}
 	return nil
+}
+
+func (x *LocalMount) GetMountedNs() int64 {
+	if x != nil {
+		return x.MountedNs
+	}
+	return 0
 }
 
 // The content of a path when the mount last saved it.
@@ -450,7 +458,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xba\x04\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xd9\x04\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -471,7 +479,9 @@ const file_mount_proto_rawDesc = "" +
 	"\vrequest_key\x18\r \x01(\tR\n" +
 	"requestKey\x12\x18\n" +
 	"\abackend\x18\x0e \x01(\tR\abackend\x12%\n" +
-	"\x0ecreator_groups\x18\x0f \x03(\rR\rcreatorGroups\x1a9\n" +
+	"\x0ecreator_groups\x18\x0f \x03(\rR\rcreatorGroups\x12\x1d\n" +
+	"\n" +
+	"mounted_ns\x18\x10 \x01(\x03R\tmountedNs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +

@@ -21,11 +21,8 @@ func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
 	const socketGroup, owner, neighbor, outsider = 61000, 61001, 61002, 61003
 	cluster := testcluster.Start(t, testcluster.Config{ExecutorFlags: []string{"--socket-group", strconv.Itoa(socketGroup)}})
 	executor := cluster.Executors[0]
-	// The development cluster keeps its sockets in private directories.
-	socket := cluster.NewPath()
-	require.NoError(t, os.Link(executor.Socket, socket))
 	runAs := func(userID uint32, arguments ...string) string {
-		command := exec.Command(cluster.Binary, append(arguments, "--json", "--socket", socket)...)
+		command := exec.Command(cluster.Binary, append(arguments, "--json", "--socket", executor.Socket)...)
 		credential := &syscall.Credential{Uid: userID, Gid: userID, Groups: []uint32{socketGroup}}
 		if userID == outsider {
 			credential.Groups = nil
@@ -44,10 +41,36 @@ func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
 		{"status", r.Path}, {"commit", r.Path}, {"rebase", r.Path}, {"unmount", r.Path, "--discard"},
 		{"mount", w.name, cluster.NewPath()}, // Its parent belongs to root.
 		{"mount", w.name, cluster.NewPath(), "--owner", "0:0"},
-		{"create", "copied", "--from", r.Path},
+		{"create", "copied", "--from", r.Path}, {"drain"},
 	} {
 		require.Contains(t, runAs(neighbor, arguments...), "permission_denied", arguments)
 	}
 	require.Contains(t, runAs(owner, "commit", r.Path), `"changed":true`)
 	require.Equal(t, strconv.Itoa(owner)+"@"+executor.Name, w.readLog()[0].Author)
+}
+
+func TestDrainAndCleanup(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w, executor := newWorkspace(t, cluster, "echo 1 > a"), cluster.Executors[0]
+	clean, changed := w.mount(0, ""), w.mount(0, "echo 2 > a")
+	runCLI := func(expectedCode int, arguments ...string) string {
+		output, code := cluster.RunCLI(executor, append(arguments, "--json")...)
+		require.Equal(t, expectedCode, code, output)
+		return output
+	}
+	require.Contains(t, runCLI(0, "drain"), `"mount_count":2`)
+	runCLI(75, "mount", w.name, cluster.NewPath())
+	runCLI(75, "drain", "--wait", "--timeout", "200ms")
+
+	require.JSONEq(t, `{"unmounted": [], "kept": []}`, runCLI(0, "cleanup"))
+	output := runCLI(0, "cleanup", "--older-than", "0s")
+	require.Contains(t, output, `"unmounted":["`+clean.Path+`"]`)
+	require.Contains(t, output, "uncommitted_changes")
+
+	changed.commit(plain)
+	changed.unmount()
+	require.Contains(t, runCLI(0, "drain", "--wait"), `"mount_count":0`)
+	runCLI(0, "drain", "--cancel")
+	require.Equal(t, files{"a": "2\n"}, w.mount(0, "").readFiles())
 }

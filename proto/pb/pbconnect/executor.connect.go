@@ -49,6 +49,9 @@ const (
 	// ExecutorServiceListMountsProcedure is the fully-qualified name of the ExecutorService's
 	// ListMounts RPC.
 	ExecutorServiceListMountsProcedure = "/snapws.v1.ExecutorService/ListMounts"
+	// ExecutorServiceSetDrainingProcedure is the fully-qualified name of the ExecutorService's
+	// SetDraining RPC.
+	ExecutorServiceSetDrainingProcedure = "/snapws.v1.ExecutorService/SetDraining"
 	// ExecutorServiceHoldReservationProcedure is the fully-qualified name of the ExecutorService's
 	// HoldReservation RPC.
 	ExecutorServiceHoldReservationProcedure = "/snapws.v1.ExecutorService/HoldReservation"
@@ -104,6 +107,8 @@ type ExecutorServiceClient interface {
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
 	Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error)
 	ListMounts(context.Context, *pb.ListMountsRequest) (*pb.ListMountsResponse, error)
+	// While draining, the executor refuses new mounts and is not ready. A restart ends that.
+	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 	// Waits in the workspace's queue for the paths, sends one message, and then holds
 	// the reservation until the caller ends the call or commits with its ID.
 	HoldReservation(context.Context, *pb.HoldReservationRequest) (*connect.ServerStreamForClient[pb.HoldReservationResponse], error)
@@ -178,6 +183,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+ExecutorServiceListMountsProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("ListMounts")),
+			connect.WithClientOptions(opts...),
+		),
+		setDraining: connect.NewClient[pb.SetDrainingRequest, pb.SetDrainingResponse](
+			httpClient,
+			baseURL+ExecutorServiceSetDrainingProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("SetDraining")),
 			connect.WithClientOptions(opts...),
 		),
 		holdReservation: connect.NewClient[pb.HoldReservationRequest, pb.HoldReservationResponse](
@@ -300,6 +311,7 @@ type executorServiceClient struct {
 	rebase           *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
 	unmount          *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
 	listMounts       *connect.Client[pb.ListMountsRequest, pb.ListMountsResponse]
+	setDraining      *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
 	holdReservation  *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
 	getProgress      *connect.Client[pb.GetProgressRequest, pb.Progress]
 	listWorkspaces   *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
@@ -377,6 +389,15 @@ func (c *executorServiceClient) Unmount(ctx context.Context, req *pb.UnmountRequ
 // ListMounts calls snapws.v1.ExecutorService.ListMounts.
 func (c *executorServiceClient) ListMounts(ctx context.Context, req *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
 	response, err := c.listMounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetDraining calls snapws.v1.ExecutorService.SetDraining.
+func (c *executorServiceClient) SetDraining(ctx context.Context, req *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+	response, err := c.setDraining.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -546,6 +567,8 @@ type ExecutorServiceHandler interface {
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
 	Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error)
 	ListMounts(context.Context, *pb.ListMountsRequest) (*pb.ListMountsResponse, error)
+	// While draining, the executor refuses new mounts and is not ready. A restart ends that.
+	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 	// Waits in the workspace's queue for the paths, sends one message, and then holds
 	// the reservation until the caller ends the call or commits with its ID.
 	HoldReservation(context.Context, *pb.HoldReservationRequest, *connect.ServerStream[pb.HoldReservationResponse]) error
@@ -616,6 +639,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		ExecutorServiceListMountsProcedure,
 		svc.ListMounts,
 		connect.WithSchema(executorServiceMethods.ByName("ListMounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceSetDrainingHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceSetDrainingProcedure,
+		svc.SetDraining,
+		connect.WithSchema(executorServiceMethods.ByName("SetDraining")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceHoldReservationHandler := connect.NewServerStreamHandlerSimple(
@@ -742,6 +771,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceUnmountHandler.ServeHTTP(w, r)
 		case ExecutorServiceListMountsProcedure:
 			executorServiceListMountsHandler.ServeHTTP(w, r)
+		case ExecutorServiceSetDrainingProcedure:
+			executorServiceSetDrainingHandler.ServeHTTP(w, r)
 		case ExecutorServiceHoldReservationProcedure:
 			executorServiceHoldReservationHandler.ServeHTTP(w, r)
 		case ExecutorServiceGetProgressProcedure:
@@ -813,6 +844,10 @@ func (UnimplementedExecutorServiceHandler) Unmount(context.Context, *pb.UnmountR
 
 func (UnimplementedExecutorServiceHandler) ListMounts(context.Context, *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListMounts is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.SetDraining is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) HoldReservation(context.Context, *pb.HoldReservationRequest, *connect.ServerStream[pb.HoldReservationResponse]) error {
