@@ -211,7 +211,7 @@ func (t *transaction) startPurge(workspace *pb.WorkspaceRecord) {
 	t.saveWorkspace(workspace)
 }
 
-// purgeWorkspace releases the workspace's stages and packs within budget, and then deletes its records.
+// purgeWorkspace releases the workspace's packs within budget, and then deletes its stages and records.
 func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 	for packID := range t.scan(makeKey(tablePackReference, workspaceID), nil) {
 		if !budget.spend(1) {
