@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -110,7 +111,7 @@ func (s *Session) isLost() bool { return s.Executor.lossCount.Load() != s.lossCo
 // reportFailure records err as a violation, unless the mount's kind or a fault explains it. It returns false.
 func (s *Session) reportFailure(action string, err error) bool {
 	wasFull := s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
-	isLazyFailure := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED)
+	isLazyFailure := slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENOTCONN, syscall.ECONNABORTED, syscall.ESTALE}, getErrno(err))
 	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !errors.Is(err, syscall.ENOSPC)) {
 		s.History.AddViolation("%s in mount %q (lazy=%v) of %q on %s, after %q: %w", action, s.path, s.isLazy, s.workspace, s.Executor.Name, s.edits, err)
 	}
