@@ -26,9 +26,9 @@ const (
 	// maxConcurrentHedges bounds the reads that are hedged at once, and so the duplicate
 	// bytes when everything is slow because a link or the processor is saturated.
 	maxConcurrentHedges = 2
-	// maxConcurrentReconstructions bounds the reads that hold a buffer for each of k shards.
-	maxConcurrentReconstructions = 16
-	maxConcurrentResolves        = 32
+	// maxConcurrentStripes bounds the reads that hold a buffer for each of k shards.
+	maxConcurrentStripes  = 16
+	maxConcurrentResolves = 32
 
 	// defaultRetryTimeout is how long a call repeats failed requests without any progress.
 	defaultRetryTimeout = 20 * time.Second
@@ -66,20 +66,20 @@ type Client struct {
 	zone       string
 	health     healthTracker
 
-	uploadMemory, spanSlots, reconstructionSlots, resolveSlots *semaphore.Weighted
-	hedgeSlots                                                 chan struct{}
+	uploadMemory, spanSlots, stripeSlots, resolveSlots *semaphore.Weighted
+	hedgeSlots                                         chan struct{}
 }
 
 // New returns a Client for a node in zone.
 func New(httpClient *http.Client, cluster Cluster, zone string) *Client {
 	return &Client{
 		RetryTimeout: defaultRetryTimeout, httpClient: httpClient, cluster: cluster, zone: zone,
-		health:              healthTracker{suspects: map[uint64]suspicion{}, readLatency: minHedgeDelay},
-		uploadMemory:        semaphore.NewWeighted(uploadMemoryLimit),
-		spanSlots:           semaphore.NewWeighted(maxConcurrentSpans),
-		reconstructionSlots: semaphore.NewWeighted(maxConcurrentReconstructions),
-		resolveSlots:        semaphore.NewWeighted(maxConcurrentResolves),
-		hedgeSlots:          make(chan struct{}, maxConcurrentHedges),
+		health:       healthTracker{suspects: map[uint64]suspicion{}, readLatency: minHedgeDelay},
+		uploadMemory: semaphore.NewWeighted(uploadMemoryLimit),
+		spanSlots:    semaphore.NewWeighted(maxConcurrentSpans),
+		stripeSlots:  semaphore.NewWeighted(maxConcurrentStripes),
+		resolveSlots: semaphore.NewWeighted(maxConcurrentResolves),
+		hedgeSlots:   make(chan struct{}, maxConcurrentHedges),
 	}
 }
 

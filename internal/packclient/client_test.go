@@ -167,6 +167,21 @@ func TestReadsSurviveFaultyHolders(t *testing.T) {
 	}
 }
 
+func TestWholePackReadWithALostDataShardReadsEachShardOnce(t *testing.T) {
+	cluster := packtest.Start(t, 5, packstore.Config{})
+	cluster.CreateWorkspace(packtest.GenerateContent(1, 1<<20))
+	cluster.Maintain()
+	listFirstHolders(cluster)[0].Boot(packtest.NewDisk())
+	for _, node := range cluster.Nodes {
+		node.ReadCount.Store(0)
+	}
+	_, _, err := cluster.Client.ReadPack(t.Context(), cluster.ListPacks()[0])
+	require.NoError(t, err)
+	for _, node := range cluster.Nodes {
+		require.LessOrEqual(t, node.ReadCount.Load(), int64(1))
+	}
+}
+
 func TestReadsFailAsRetryableBeyondFFailures(t *testing.T) {
 	runOnEachEncoding(t, func(t *testing.T, cluster *packtest.Cluster, workspace packtest.Workspace) {
 		for _, holder := range listFirstHolders(cluster)[:3] {

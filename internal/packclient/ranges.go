@@ -1,6 +1,7 @@
 package packclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,9 @@ func (c *Client) ReadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, e
 	}
 	var index *pack.Index
 	data := make([]byte, pack.GetIndexSize(reader.layout.ChunkCount))
-	err = reader.readVerified(ctx, reader.layout.FrameBytes, data, func() (err error) {
+	err = reader.readVerified(func(holders []*pb.Member) error {
+		return reader.readRange(ctx, holders, reader.layout.FrameBytes, data)
+	}, func() (err error) {
 		index, err = pack.ParseIndex(reader.layout, data)
 		return err
 	})
@@ -72,18 +75,25 @@ func (c *Client) ReadPack(ctx context.Context, record *pb.Pack) (pack.Layout, []
 	if err != nil {
 		return pack.Layout{}, nil, err
 	}
-	data := make([]byte, reader.layout.GetPackSize())
-	err = reader.readVerified(ctx, 0, data, func() error {
-		return pack.Walk(reader.layout, data, func(chunk.Ref, []byte) error { return nil })
+	layout := reader.layout
+	padded := make([]byte, layout.DataShards*layout.GetShardSize())
+	data := padded[:layout.GetPackSize()]
+	err = reader.readVerified(func(holders []*pb.Member) error {
+		if layout.IsReplicated() {
+			return reader.readRange(ctx, holders, 0, data)
+		}
+		return reader.readStripes(ctx, holders, padded)
+	}, func() error {
+		return pack.Walk(layout, data, func(chunk.Ref, []byte) error { return nil })
 	})
-	return reader.layout, data, err
+	return layout, data, err
 }
 
-// readVerified fills destination from offset in the pack and calls verify. Holders check their
-// own blocks, so verify rarely returns chunk.ErrCorrupt; then the read is repeated without some holders.
-func (r *packReader) readVerified(ctx context.Context, offset int, destination []byte, verify func() error) error {
+// readVerified calls read and then verify. Holders check their own blocks, so verify
+// rarely returns chunk.ErrCorrupt; then the read is repeated without some holders.
+func (r *packReader) readVerified(read func(holders []*pb.Member) error, verify func() error) error {
 	holders := r.client.preferOwnZone(shuffleMembers(slices.Clone(r.holders)))
-	if err := r.readRange(ctx, holders, offset, destination); err != nil {
+	if err := read(holders); err != nil {
 		return fmt.Errorf("read pack %s: %w", r.layout.PackID, err)
 	}
 	err := verify()
@@ -93,7 +103,7 @@ func (r *packReader) readVerified(ctx context.Context, offset int, destination [
 		if !r.layout.IsReplicated() {
 			subset = slices.Delete(slices.Clone(holders), index, index+1)
 		}
-		if r.readRange(ctx, subset, offset, destination) == nil {
+		if read(subset) == nil {
 			err = verify()
 		}
 	}
@@ -153,7 +163,7 @@ func (r *packReader) readPart(ctx context.Context, holders []*pb.Member, shardIn
 				if isBusy.Load() {
 					return apierror.New(apierror.Busy, "reconstruction would add load")
 				}
-				return r.reconstructPart(ctx, others, shardIndex, offset, buffer, onReceive)
+				return r.readStripe(ctx, others, offset, len(buffer), map[uint32][]byte{shardIndex: buffer}, onReceive)
 			}
 			err := r.client.getShardRange(ctx, candidates[index], pack.ShardID{Layout: r.layout.ID, Index: shardIndex}, offset, buffer, onReceive)
 			isBusy.Store(apierror.HasCode(err, apierror.Busy))
@@ -166,32 +176,55 @@ func (r *packReader) readPart(ctx context.Context, holders []*pb.Member, shardIn
 	return err
 }
 
-// reconstructPart computes a range of one data shard from the same range of k other shards.
-func (r *packReader) reconstructPart(ctx context.Context, holders []*pb.Member, shardIndex uint32, offset int, destination []byte, onReceive func()) error {
-	if err := r.client.reconstructionSlots.Acquire(ctx, 1); err != nil {
+// readStripes fills data, which has room for every data shard. It reads k shards once, whichever are missing.
+func (r *packReader) readStripes(ctx context.Context, holders []*pb.Member, data []byte) error {
+	holders = slices.SortedFunc(slices.Values(holders), func(a, b *pb.Member) int { return cmp.Compare(r.shardIndexes[a.GetId()], r.shardIndexes[b.GetId()]) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(2, wholePackConcurrency/r.layout.DataShards))
+	for offset, shardSize := 0, r.layout.GetShardSize(); offset < shardSize; offset += maxSpanSize {
+		length, destinations := min(maxSpanSize, shardSize-offset), map[uint32][]byte{}
+		for index := range r.layout.DataShards {
+			destinations[uint32(index)] = data[index*shardSize+offset:][:length]
+		}
+		group.Go(func() error { return r.readStripe(ctx, holders, offset, length, destinations, func() {}) })
+	}
+	return group.Wait()
+}
+
+// readStripe reads the same range of k shards, and fills destinations, which maps indexes of data shards to buffers.
+func (r *packReader) readStripe(ctx context.Context, holders []*pb.Member, offset, length int, destinations map[uint32][]byte, onReceive func()) error {
+	if err := r.client.stripeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer r.client.reconstructionSlots.Release(1)
+	defer r.client.stripeSlots.Release(1)
 	buffers := make([][]byte, len(holders))
 	defer releaseBuffers(buffers)
 	succeeded, err := r.client.runHedged(ctx, hedgedRequest{
 		candidates: holders, requiredCount: r.layout.DataShards,
 		getDelay: func(time.Duration) time.Duration { return r.client.health.getReadHedgeDelay() },
 		attempt: func(ctx context.Context, index int) error {
-			buffers[index] = pool.Get(len(destination))
+			buffers[index] = pool.Get(length)
 			shardID := pack.ShardID{Layout: r.layout.ID, Index: r.shardIndexes[holders[index].GetId()]}
 			return r.client.getShardRange(ctx, holders[index], shardID, offset, buffers[index], onReceive)
 		},
 	})
 	if err != nil {
-		return fmt.Errorf("reconstruct shard %d: %w", shardIndex, err)
+		return fmt.Errorf("read %d shards: %w", r.layout.DataShards, err)
 	}
 	ranges := make([][]byte, r.layout.CountShards())
 	for _, index := range succeeded {
 		ranges[r.shardIndexes[holders[index].GetId()]] = buffers[index]
 	}
-	reconstructedBytes.Add(float64(len(destination)))
-	return r.layout.ReconstructRange(ranges, int(shardIndex), destination)
+	for index, destination := range destinations {
+		if copy(destination, ranges[index]) > 0 {
+			continue
+		}
+		reconstructedBytes.Add(float64(length))
+		if err := r.layout.ReconstructRange(ranges, int(index), destination); err != nil {
+			return fmt.Errorf("reconstruct shard %d: %w", index, err)
+		}
+	}
+	return nil
 }
 
 func releaseBuffers(buffers [][]byte) {

@@ -284,7 +284,8 @@ func (b *readBatch) readSpan(ctx context.Context, reader *packReader, span []loc
 	start := int(span[0].FrameOffset)
 	data, frameBuffer := pool.Get(span[len(span)-1].getFrameEnd()-start), pool.Get(2*chunk.MaxSize)
 	defer releaseBuffers([][]byte{data, frameBuffer})
-	return reader.readVerified(ctx, start, data, func() (err error) {
+	read := func(holders []*pb.Member) error { return reader.readRange(ctx, holders, start, data) }
+	return reader.readVerified(read, func() (err error) {
 		var frame []byte
 		for position, located := range span {
 			if position == 0 || located.FrameOffset != span[position-1].FrameOffset {
