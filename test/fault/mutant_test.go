@@ -19,7 +19,7 @@ func TestSuiteFindsDeliberateBugs(t *testing.T) {
 	}
 	for _, mutant := range []struct{ name, path, original, replacement, faultPattern, expected string }{
 		{"no-conflict-check", "state/delta.go", "if head.generation > base {", "if head.generation > base && !old.Exists() {", "pause-storage", "P3: missed conflict"},
-		{"false-conflict", "state/delta.go", "if changed > base {", "if changed >= base {", "pause-storage", "P3: (false conflict|the conflict)"},
+		{"false-conflict", "state/delta.go", "if changed > base {", `if changed > base || path != "" {`, "pause-storage", "P3: (false conflict|the conflict)"},
 		{"no-result-record", "state/request.go", "record != nil {", "record != nil && false {", "drop-replies", "I5: no client was told"},
 		{"no-log-fsync", "consensus/store/log.go", "s.log.ApplyNoSyncWait(batch, pebble.Sync); err != nil {", "s.log.Apply(batch, pebble.NoSync); true {", "power-loss-cluster", "P[124]: "},
 	} {
