@@ -43,9 +43,17 @@ func addRequestIDFlag(flags *pflag.FlagSet, requestID *string) {
 	addNameFlag(flags, requestID, "request-id", "a repeat with the same `KEY` returns the first result")
 }
 
+// choiceValue shows its choices in the help text, in place of a type.
+type choiceValue struct {
+	pflag.Value
+	choices string
+}
+
+func (v choiceValue) Type() string { return v.choices }
+
 // addChoiceFlag adds a flag that takes one of a few values, which the shell completes.
 func addChoiceFlag[T ~string](command *cobra.Command, target *T, name, usage string, choices ...string) {
-	command.Flags().Func(name, fmt.Sprintf("`%s`: %s", strings.Join(choices, "|"), usage), func(text string) error {
+	command.Flags().Func(name, usage, func(text string) error {
 		for _, choice := range choices {
 			if text == choice {
 				*target = T(text)
@@ -54,6 +62,8 @@ func addChoiceFlag[T ~string](command *cobra.Command, target *T, name, usage str
 		}
 		return fmt.Errorf("expected one of %s", strings.Join(choices, ", "))
 	})
+	flag := command.Flags().Lookup(name)
+	flag.Value = choiceValue{flag.Value, strings.Join(choices, "|")}
 	// It fails only for a flag that is missing or registered twice.
 	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
 }
