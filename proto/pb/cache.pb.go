@@ -71,7 +71,7 @@ func (CacheSegmentState) EnumDescriptor() ([]byte, []int) {
 	return file_cache_proto_rawDescGZIP(), []int{0}
 }
 
-// A record of the file "state".
+// A record of the state file.
 type CacheStateRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Record:
@@ -258,11 +258,11 @@ func (x *CacheHeader) GetClosed() bool {
 
 // What one mount uses.
 type CacheHolder struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	WorkspaceId   []byte                 `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	SegmentIds    [][]byte               `protobuf:"bytes,4,rep,name=segment_ids,json=segmentIds,proto3" json:"segment_ids,omitempty"`
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Id            []byte                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	WorkspaceId   []byte                   `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation    uint64                   `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Segments      []*CacheSegmentReference `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,9 +318,70 @@ func (x *CacheHolder) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *CacheHolder) GetSegmentIds() [][]byte {
+func (x *CacheHolder) GetSegments() []*CacheSegmentReference {
 	if x != nil {
-		return x.SegmentIds
+		return x.Segments
+	}
+	return nil
+}
+
+type CacheSegmentReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The result of name_to_handle_at(2), if the file system has handles.
+	HandleType    int32  `protobuf:"varint,2,opt,name=handle_type,json=handleType,proto3" json:"handle_type,omitempty"`
+	Handle        []byte `protobuf:"bytes,3,opt,name=handle,proto3" json:"handle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheSegmentReference) Reset() {
+	*x = CacheSegmentReference{}
+	mi := &file_cache_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheSegmentReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheSegmentReference) ProtoMessage() {}
+
+func (x *CacheSegmentReference) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheSegmentReference.ProtoReflect.Descriptor instead.
+func (*CacheSegmentReference) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CacheSegmentReference) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *CacheSegmentReference) GetHandleType() int32 {
+	if x != nil {
+		return x.HandleType
+	}
+	return 0
+}
+
+func (x *CacheSegmentReference) GetHandle() []byte {
+	if x != nil {
+		return x.Handle
 	}
 	return nil
 }
@@ -338,7 +399,7 @@ type CacheSummary struct {
 
 func (x *CacheSummary) Reset() {
 	*x = CacheSummary{}
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +411,7 @@ func (x *CacheSummary) String() string {
 func (*CacheSummary) ProtoMessage() {}
 
 func (x *CacheSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +424,7 @@ func (x *CacheSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheSummary.ProtoReflect.Descriptor instead.
 func (*CacheSummary) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{3}
+	return file_cache_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CacheSummary) GetWorkspaceId() []byte {
@@ -417,7 +478,7 @@ type CacheSegmentRecord struct {
 
 func (x *CacheSegmentRecord) Reset() {
 	*x = CacheSegmentRecord{}
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +490,7 @@ func (x *CacheSegmentRecord) String() string {
 func (*CacheSegmentRecord) ProtoMessage() {}
 
 func (x *CacheSegmentRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +503,7 @@ func (x *CacheSegmentRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheSegmentRecord.ProtoReflect.Descriptor instead.
 func (*CacheSegmentRecord) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{4}
+	return file_cache_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CacheSegmentRecord) GetId() []byte {
@@ -537,7 +598,7 @@ type CacheManifestRecord struct {
 
 func (x *CacheManifestRecord) Reset() {
 	*x = CacheManifestRecord{}
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +610,7 @@ func (x *CacheManifestRecord) String() string {
 func (*CacheManifestRecord) ProtoMessage() {}
 
 func (x *CacheManifestRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +623,7 @@ func (x *CacheManifestRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheManifestRecord.ProtoReflect.Descriptor instead.
 func (*CacheManifestRecord) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{5}
+	return file_cache_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CacheManifestRecord) GetGeneration() uint64 {
@@ -608,15 +669,19 @@ const file_cache_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x16\n" +
-	"\x06closed\x18\x04 \x01(\bR\x06closed\"\x81\x01\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\"\x9e\x01\n" +
 	"\vCacheHolder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\x12\x1f\n" +
-	"\vsegment_ids\x18\x04 \x03(\fR\n" +
-	"segmentIds\"\x86\x01\n" +
+	"generation\x12<\n" +
+	"\bsegments\x18\x04 \x03(\v2 .snapws.v1.CacheSegmentReferenceR\bsegments\"`\n" +
+	"\x15CacheSegmentReference\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
+	"\vhandle_type\x18\x02 \x01(\x05R\n" +
+	"handleType\x12\x16\n" +
+	"\x06handle\x18\x03 \x01(\fR\x06handle\"\x86\x01\n" +
 	"\fCacheSummary\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
@@ -665,28 +730,30 @@ func file_cache_proto_rawDescGZIP() []byte {
 }
 
 var file_cache_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cache_proto_goTypes = []any{
-	(CacheSegmentState)(0),      // 0: snapws.v1.CacheSegmentState
-	(*CacheStateRecord)(nil),    // 1: snapws.v1.CacheStateRecord
-	(*CacheHeader)(nil),         // 2: snapws.v1.CacheHeader
-	(*CacheHolder)(nil),         // 3: snapws.v1.CacheHolder
-	(*CacheSummary)(nil),        // 4: snapws.v1.CacheSummary
-	(*CacheSegmentRecord)(nil),  // 5: snapws.v1.CacheSegmentRecord
-	(*CacheManifestRecord)(nil), // 6: snapws.v1.CacheManifestRecord
-	(*Entry)(nil),               // 7: snapws.v1.Entry
+	(CacheSegmentState)(0),        // 0: snapws.v1.CacheSegmentState
+	(*CacheStateRecord)(nil),      // 1: snapws.v1.CacheStateRecord
+	(*CacheHeader)(nil),           // 2: snapws.v1.CacheHeader
+	(*CacheHolder)(nil),           // 3: snapws.v1.CacheHolder
+	(*CacheSegmentReference)(nil), // 4: snapws.v1.CacheSegmentReference
+	(*CacheSummary)(nil),          // 5: snapws.v1.CacheSummary
+	(*CacheSegmentRecord)(nil),    // 6: snapws.v1.CacheSegmentRecord
+	(*CacheManifestRecord)(nil),   // 7: snapws.v1.CacheManifestRecord
+	(*Entry)(nil),                 // 8: snapws.v1.Entry
 }
 var file_cache_proto_depIdxs = []int32{
 	2, // 0: snapws.v1.CacheStateRecord.header:type_name -> snapws.v1.CacheHeader
 	3, // 1: snapws.v1.CacheStateRecord.holder:type_name -> snapws.v1.CacheHolder
-	4, // 2: snapws.v1.CacheStateRecord.summary:type_name -> snapws.v1.CacheSummary
-	0, // 3: snapws.v1.CacheSegmentRecord.state:type_name -> snapws.v1.CacheSegmentState
-	7, // 4: snapws.v1.CacheManifestRecord.entries:type_name -> snapws.v1.Entry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 2: snapws.v1.CacheStateRecord.summary:type_name -> snapws.v1.CacheSummary
+	4, // 3: snapws.v1.CacheHolder.segments:type_name -> snapws.v1.CacheSegmentReference
+	0, // 4: snapws.v1.CacheSegmentRecord.state:type_name -> snapws.v1.CacheSegmentState
+	8, // 5: snapws.v1.CacheManifestRecord.entries:type_name -> snapws.v1.Entry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cache_proto_init() }
@@ -707,7 +774,7 @@ func file_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -123,3 +123,26 @@ func TestSmallCacheStaysWithinItsLimit(t *testing.T) {
 	require.LessOrEqual(t, peak, int64(limit))
 	require.NotZero(t, sumMetric(cluster.Executors, "snapws_cache_evicted_bytes_total"))
 }
+
+func TestRunningMountCommitsAfterTheCacheWasDeleted(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		cluster := testcluster.Start(t, testcluster.Config{Backend: backend})
+		executor, source := cluster.Executors[1], cluster.NewPath()
+		require.NoError(t, tree.Generate(source, tree.NewSpec(1, 200, 5_000_000)))
+		cluster.Create("ws", source)
+		mount := cluster.Mount(executor, "ws", client.MountOptions{})
+		for _, isDown := range []bool{false, true} {
+			if isDown {
+				executor.Kill()
+			}
+			require.NoError(t, os.RemoveAll(filepath.Join(executor.DataDirectory, "cache")))
+			if isDown {
+				executor.Restart()
+			}
+			require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "note"), []byte(fmt.Sprint(isDown)), 0o644))
+			_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
+			require.NoError(t, err)
+			require.NoError(t, tree.Compare(mount.Path, cluster.Mount(executor, "ws", client.MountOptions{}).Path))
+		}
+	})
+}

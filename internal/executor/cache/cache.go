@@ -1,8 +1,8 @@
 // Package cache keeps verified chunks and manifests on an executor's disk (I2).
 //
-// The directory has a file "state", and for each workspace a subdirectory with the files
-// "index" and "manifests" and a few segments. Nothing is synced on the mount path:
-// everything can be fetched again, and is checked before it is trusted.
+// The directory has a subdirectory for each workspace, with the files "index" and
+// "manifests" and a few segments. Nothing is synced on the mount path: everything
+// can be fetched again, and is checked before it is trusted.
 package cache
 
 import (
@@ -26,6 +26,10 @@ const (
 	directoryMode = 0o700
 	fileMode      = 0o600
 )
+
+// stateSuffix names the file that records what mounts use. It lies beside the
+// directory, so that deleting the directory is safe at any time.
+const stateSuffix = ".state"
 
 // Config configures a Cache.
 type Config struct {
@@ -94,7 +98,7 @@ func Open(config Config) (*Cache, error) {
 		config.SizeLimit = int64(status.Blocks) * status.Bsize / 2
 	}
 	c := &Cache{config: config, slots: make(map[id.Workspace]*slot), holders: make(map[id.Mount]holder), changed: make(chan struct{}, 1)}
-	c.stateLog = recordLog{path: filepath.Join(config.Directory, "state"), addUsage: func(byteCount int64) { c.used.Add(byteCount) }}
+	c.stateLog = recordLog{path: filepath.Clean(config.Directory) + stateSuffix, addUsage: func(byteCount int64) { c.used.Add(byteCount) }}
 	entries, err := os.ReadDir(config.Directory)
 	if err != nil {
 		return nil, err

@@ -78,7 +78,7 @@ func tryPin(c *Cache, workspaceID id.Workspace, holder id.Mount, v version) (*Pi
 	if !pin.Attach() {
 		return nil, 0, ErrMissing
 	}
-	return pin, len(missing), pin.Persist()
+	return pin, len(missing), pin.Persist(false)
 }
 
 func pinVersion(t *testing.T, c *Cache, workspaceID id.Workspace, holder id.Mount, v version) (*Pin, int) {
@@ -115,7 +115,7 @@ func measureDirectory(t *testing.T, directory string) (total int64) {
 		}
 		return err
 	}))
-	return total
+	return total + makeStamp(os.Stat(directory+stateSuffix)).size
 }
 
 func TestOnlyAnUncleanShutdownCausesHashing(t *testing.T) {
@@ -258,7 +258,7 @@ func TestIdleWorkspacesAreUnloaded(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	header := &pb.CacheStateRecord{Record: &pb.CacheStateRecord_Header{Header: &pb.CacheHeader{Version: formatVersion + 1}}}
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "state"), appendRecord(nil, header), fileMode))
+	require.NoError(t, os.WriteFile(directory+stateSuffix, appendRecord(nil, header), fileMode))
 	_, err := Open(Config{Directory: directory})
 	require.ErrorContains(t, err, "format version 2")
 }
@@ -269,7 +269,7 @@ func TestFixture(t *testing.T) {
 	second := first.replaceFiles(1, 1, 100)
 	if *updateFixture {
 		require.NoError(t, os.RemoveAll(fixture))
-		c := openCache(t, fixture, 0)
+		c := openCache(t, fixture+"/cache", 0)
 		c.bootID = "fixture"
 		require.NoError(t, c.stateLog.rewrite(c.encodeState))
 		pinVersion(t, c, workspaceID, id.Mount{2}, first)
@@ -278,7 +278,7 @@ func TestFixture(t *testing.T) {
 	}
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
-	c := openCache(t, directory, 0)
+	c := openCache(t, directory+"/cache", 0)
 	require.Equal(t, []Summary{{WorkspaceID: workspaceID, Generation: 2, Complete: true}}, c.ListWorkspaces())
 	require.Len(t, c.listInherited(workspaceID), 1)
 	w, err := c.Acquire(workspaceID)
@@ -293,8 +293,8 @@ func TestFixture(t *testing.T) {
 
 // FuzzLoad gives arbitrary payloads valid checksums, so that they reach each log's decoder.
 func FuzzLoad(f *testing.F) {
-	paths, _ := filepath.Glob("testdata/v1/*/[im]*")
-	for _, path := range append(paths, "testdata/v1/state") {
+	paths, _ := filepath.Glob("testdata/v1/cache/*/[im]*")
+	for _, path := range append(paths, "testdata/v1/cache.state") {
 		data, err := os.ReadFile(path)
 		require.NoError(f, err)
 		f.Add(data)
@@ -305,10 +305,10 @@ func FuzzLoad(f *testing.F) {
 		raw.ProtoReflect().SetUnknown(payload)
 		directory, workspaceID := t.TempDir(), id.Workspace{1}
 		require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/v1")))
-		for _, name := range []string{"state", workspaceID.String() + "/index", workspaceID.String() + "/manifests"} {
+		for _, name := range []string{"cache.state", "cache/" + workspaceID.String() + "/index", "cache/" + workspaceID.String() + "/manifests"} {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, name), append(appendRecord(nil, raw), payload...), fileMode))
 		}
-		c, err := Open(Config{Directory: directory})
+		c, err := Open(Config{Directory: directory + "/cache"})
 		if err != nil {
 			require.ErrorContains(t, err, "format version")
 			return

@@ -1,8 +1,10 @@
 package cache
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -21,6 +23,22 @@ func flipByte(t *testing.T, path string) {
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte{^data[0]}, 20)
 	require.NoError(t, err)
+}
+
+// holdFile keeps a file open, as a kernel mount does.
+func holdFile(t *testing.T, path string) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { file.Close() })
+}
+
+// canOpenHandles is false without privilege, or on a file system without handles.
+func canOpenHandles(t *testing.T) bool {
+	directory := t.TempDir()
+	segment, err := createSegment(directory, false)
+	require.NoError(t, err)
+	defer segment.file.Close()
+	return !errors.Is(checkLostSegment(directory, segment.reference), ErrUnverifiable)
 }
 
 var damages = []struct {
@@ -74,11 +92,12 @@ func TestDamageNeverReachesANewPin(t *testing.T) {
 					case "tail":
 						path, _, _ = mounted.LocateChunkFile(second.tree.Get("file00020").Chunks[0])
 					case "state":
-						path, isSegment = filepath.Join(directory, target), false
+						path, isSegment = directory+stateSuffix, false
 					default:
 						isSegment = false
 					}
 
+					holdFile(t, path)
 					if moment == "stopped" {
 						require.NoError(t, c.Close())
 					}
@@ -94,7 +113,7 @@ func TestDamageNeverReachesANewPin(t *testing.T) {
 					switch err := mounted.CheckIntegrity(); {
 					case isSegment && damage.inPlace:
 						require.ErrorIs(t, err, ErrDamaged)
-					case moment != "running" && (isSegment || target == "index"):
+					case moment != "running" && (isSegment || target == "index") && !canOpenHandles(t):
 						require.ErrorIs(t, err, ErrUnverifiable)
 					default:
 						require.NoError(t, err)
@@ -178,5 +197,28 @@ func TestRemountingForgetsOnlyWhatAPowerLossDid(t *testing.T) {
 		require.ErrorIs(t, recovered.CheckIntegrity(), ErrDamaged)
 		recovered.MarkRemounted()
 		require.Equal(t, knownBefore, recovered.CheckIntegrity() != nil)
+	}
+}
+
+func TestDeletingTheCacheWhileDownDoesNotHideDamage(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		directory, workspaceID, holder, v := t.TempDir(), id.New[id.Workspace](), id.New[id.Mount](), version{}.replaceFiles(0, 5, 1000)
+		mounted, _ := pinVersion(t, openCache(t, directory, 0), workspaceID, holder, v)
+		if isDamaged {
+			flipByte(t, mounted.workspace.tail.path)
+		}
+		require.NoError(t, os.RemoveAll(directory))
+		for range 2 {
+			recovered, _ := pinVersion(t, openCache(t, directory, 0), workspaceID, holder, v)
+			switch err := recovered.CheckIntegrity(); {
+			case !canOpenHandles(t):
+				require.ErrorIs(t, err, ErrUnverifiable)
+			case isDamaged:
+				require.ErrorIs(t, err, ErrDamaged)
+			default:
+				require.NoError(t, err)
+			}
+		}
+		runtime.KeepAlive(mounted) // Its open file stands for the kernel's.
 	}
 }

@@ -147,6 +147,7 @@ func (w *Workspace) loadSegments() error {
 		if segment.file, err = os.OpenFile(segment.path, os.O_RDWR, 0); err != nil {
 			return err
 		}
+		segment.reference = segment.makeReference()
 		// Bytes past the last logged chunk may be in use by a mount, so they are not overwritten.
 		segment.sealed = segment.state != stateCurrent || current.size != segment.size
 		segment.size = max(segment.size, current.size)

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,8 +17,8 @@ import (
 var (
 	// ErrDamaged means that a mount may have read wrong bytes.
 	ErrDamaged = errors.New("a cache segment under the mount is damaged")
-	// ErrUnverifiable means that a mount reads a file that only the kernel can still reach.
-	ErrUnverifiable = errors.New("a cache segment under the mount was removed while the executor was down")
+	// ErrUnverifiable means that a mount of an earlier process reads files that this process cannot reach.
+	ErrUnverifiable = errors.New("the cache segments under the mount cannot be checked")
 )
 
 // Pin keeps one generation's manifest and chunks in the cache. A pin with a holder
@@ -33,9 +34,9 @@ type Pin struct {
 	// The rest is guarded by the workspace's mutex.
 	index    index
 	segments []*Segment // The segments that were current at Attach.
-	// inherited are the segments of an earlier process's pin, and lostIDs those that could not be opened.
+	// inherited are the segments of an earlier process's pin, and lost those that could not be opened.
 	inherited []*Segment
-	lostIDs   []SegmentID
+	lost      []*pb.CacheSegmentReference
 	// damagedEarlier is set if that process had found one of them damaged.
 	damagedEarlier *Segment
 }
@@ -55,8 +56,8 @@ func (p *Pin) adopt(w *Workspace) {
 	p.workspace = w
 	w.pinCounts[p.generation]++
 	for _, segment := range w.listSegments() {
-		if position := slices.Index(p.lostIDs, segment.id); position >= 0 {
-			p.lostIDs, p.inherited = slices.Delete(p.lostIDs, position, position+1), append(p.inherited, segment)
+		if position := slices.IndexFunc(p.lost, func(lost *pb.CacheSegmentReference) bool { return bytes.Equal(lost.GetId(), segment.id.Bytes()) }); position >= 0 {
+			p.lost, p.inherited = slices.Delete(p.lost, position, position+1), append(p.inherited, segment)
 			if segment.pinCount++; segment.state == stateDamaged {
 				p.damagedEarlier = segment
 			}
@@ -80,8 +81,8 @@ func (p *Pin) Attach() bool {
 }
 
 // Persist publishes the pin's segments and records it under its holder, in place of
-// the pin that an earlier process left. Nothing is synced.
-func (p *Pin) Persist() error {
+// the pin that an earlier process left. Nothing is synced. isRecovery says that there must be such a pin.
+func (p *Pin) Persist(isRecovery bool) error {
 	w := p.workspace
 	if p.segments == nil { // Without Attach, a download may still be filling unnamed segments.
 		w.FlushManifests()
@@ -94,8 +95,10 @@ func (p *Pin) Persist() error {
 	earlier := w.cache.takeInherited(p.holder, p.workspaceID)
 	w.mutex.Lock()
 	if earlier != nil {
-		p.inherited, p.lostIDs, p.damagedEarlier = earlier.inherited, earlier.lostIDs, earlier.damagedEarlier
+		p.inherited, p.lost, p.damagedEarlier = earlier.inherited, earlier.lost, earlier.damagedEarlier
 		earlier.inherited = nil
+	} else if isRecovery {
+		p.lost = []*pb.CacheSegmentReference{{}}
 	}
 	record := p.toProto()
 	w.mutex.Unlock()
@@ -109,11 +112,9 @@ func (p *Pin) Persist() error {
 func (p *Pin) toProto() *pb.CacheHolder {
 	record := &pb.CacheHolder{Id: p.holder.Bytes(), WorkspaceId: p.workspaceID.Bytes(), Generation: uint64(p.generation)}
 	for _, segment := range p.listSegments() {
-		record.SegmentIds = append(record.SegmentIds, segment.id.Bytes())
+		record.Segments = append(record.Segments, segment.reference)
 	}
-	for _, segmentID := range p.lostIDs {
-		record.SegmentIds = append(record.SegmentIds, segmentID.Bytes())
-	}
+	record.Segments = append(record.Segments, p.lost...)
 	return record
 }
 
@@ -139,7 +140,7 @@ func (p *Pin) MarkRemounted() {
 		}
 		return segment != p.damagedEarlier
 	})
-	p.lostIDs = nil
+	p.lost = nil
 	record := p.toProto()
 	w.mutex.Unlock()
 	w.cache.putHolder(p, record)
@@ -192,7 +193,7 @@ func (p *Pin) ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
 func (p *Pin) CheckIntegrity() error {
 	w := p.workspace
 	w.mutex.RLock()
-	segments, lostIDs := p.listSegments(), p.lostIDs
+	segments, lost := p.listSegments(), p.lost
 	w.mutex.RUnlock()
 	for _, segment := range segments {
 		if !segment.check() {
@@ -200,8 +201,10 @@ func (p *Pin) CheckIntegrity() error {
 			return fmt.Errorf("%w: %q", ErrDamaged, segment.path)
 		}
 	}
-	if len(lostIDs) > 0 {
-		return fmt.Errorf("%w: %q", ErrUnverifiable, getSegmentPath(w.directory, lostIDs[0]))
+	for _, reference := range lost {
+		if err := checkLostSegment(w.cache.config.Directory, reference); err != nil {
+			return err
+		}
 	}
 	return nil
 }

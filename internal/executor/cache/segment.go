@@ -62,6 +62,8 @@ type Segment struct {
 	id   SegmentID
 	path string
 	file *os.File
+	// reference is how holders record the segment.
+	reference *pb.CacheSegmentReference
 	// tail marks a segment that collects small fetches.
 	tail bool
 
@@ -106,7 +108,11 @@ func createSegment(directory string, tail bool) (*Segment, error) {
 		s.file, err = os.OpenFile(s.path, os.O_RDWR|os.O_CREATE|os.O_EXCL, fileMode)
 		s.published, s.changeCount = true, 1
 	}
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	s.reference = s.makeReference()
+	return s, nil
 }
 
 func (s *Segment) getDescriptorPath() string {
@@ -134,11 +140,12 @@ func (s *Segment) publish() error {
 	return nil
 }
 
+var stampedTime = unix.Timeval{Sec: 1}
+
 // takeStamp first moves the modification time into the past. Otherwise a write within
 // the same tick of the kernel's coarse clock would leave the stamp as it is.
 func (s *Segment) takeStamp() stamp {
-	past := unix.Timeval{Sec: 1}
-	_ = unix.Futimes(int(s.file.Fd()), []unix.Timeval{past, past}) // Without it the stamp is only less precise.
+	_ = unix.Futimes(int(s.file.Fd()), []unix.Timeval{stampedTime, stampedTime}) // Without it the stamp is only less precise.
 	s.dirty = true
 	return makeStamp(s.file.Stat())
 }
@@ -147,7 +154,7 @@ func (s *Segment) takeStamp() stamp {
 func (s *Segment) detectChange() {
 	if s.published && makeStamp(s.file.Stat()) != s.stamp {
 		s.changeCount++
-		s.stamp = s.takeStamp()
+		s.stamp, s.dirty = makeStamp(s.file.Stat()), true
 	}
 }
 
@@ -217,6 +224,9 @@ func (s *Segment) getState() segmentState {
 func (s *Segment) seal(state segmentState) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if state == stateDamaged {
+		_ = unix.Futimes(int(s.file.Fd()), nil) // For checkLostSegment, since an append may have set stampedTime after the damage.
+	}
 	s.sealed, s.dirty, s.state = true, s.dirty || state > s.state, max(state, s.state)
 }
 
@@ -237,7 +247,9 @@ func (s *Segment) check() bool {
 		s.changeCount -= cleared
 		s.detectChange()
 		changeCount, damaged := s.changeCount, s.state == stateDamaged
-		s.dirty = s.dirty || cleared > 0
+		if cleared > 0 && changeCount == 0 && s.published {
+			s.stamp = s.takeStamp()
+		}
 		s.mutex.Unlock()
 		if damaged || changeCount == 0 {
 			return !damaged

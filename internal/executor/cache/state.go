@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -55,8 +56,8 @@ func (c *Cache) loadState() error {
 		return nil
 	})
 	if header.GetVersion() > formatVersion {
-		return fmt.Errorf("cache %q has format version %d, and this build reads up to %d: upgrade snapws, or delete that directory while nothing is mounted",
-			c.config.Directory, header.GetVersion(), formatVersion)
+		return fmt.Errorf("cache %q has format version %d, and this build reads up to %d: upgrade snapws, or delete it and %q while nothing is mounted",
+			c.config.Directory, header.GetVersion(), formatVersion, c.stateLog.path)
 	}
 	if c.epoch = header.GetEpoch(); !header.GetClosed() || header.GetBootId() != c.bootID {
 		c.epoch = rand.Uint64() | 1
@@ -75,10 +76,7 @@ func (c *Cache) inheritHolder(record *pb.CacheHolder) {
 	if pin.holder.IsZero() || pin.workspaceID.IsZero() {
 		return
 	}
-	for _, data := range record.GetSegmentIds() {
-		segmentID, _ := id.FromBytes[SegmentID](data)
-		pin.lostIDs = append(pin.lostIDs, segmentID)
-	}
+	pin.lost = slices.Clone(record.GetSegments())
 	c.getSlot(pin.workspaceID).referenceCount++
 	c.holders[pin.holder] = holder{pin: pin, record: record, inherited: true}
 }

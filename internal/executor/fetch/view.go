@@ -60,6 +60,10 @@ type View struct {
 // OpenView returns a view whose manifest matches request.Digest and, unless it is lazy,
 // whose chunks are all local and verified. When warm, it costs O(difference).
 func (f *Fetcher) OpenView(ctx context.Context, request Request) (*View, error) {
+	return f.openView(ctx, request, false)
+}
+
+func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool) (*View, error) {
 	w, err := f.acquire(request.WorkspaceID)
 	if err != nil {
 		return nil, err
@@ -80,7 +84,7 @@ func (f *Fetcher) OpenView(ctx context.Context, request Request) (*View, error) 
 		o.shared.Close()
 	}
 	if err == nil {
-		err = view.Persist()
+		err = view.Persist(isRecovery && !request.Lazy)
 	}
 	if err != nil {
 		view.Release()
@@ -95,7 +99,7 @@ func (f *Fetcher) RecoverView(ctx context.Context, request Request) (*View, erro
 	f.mutex.Lock()
 	f.recovering[request.Holder] = true
 	f.mutex.Unlock()
-	view, err := f.OpenView(ctx, request)
+	view, err := f.openView(ctx, request, true)
 	if err == nil {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/manifest"
 )
@@ -131,6 +132,13 @@ func TestRecoveryUsesTheNetworkOnlyForWhatWasLost(t *testing.T) {
 	view, err = f.RecoverView(t.Context(), request)
 	require.NoError(t, err)
 	require.NoError(t, checkSegments(view, storage, request))
+
+	require.NoError(t, os.Remove(config.Directory+".state"))
+	view, err = openFetcher(t, storage, config).RecoverView(t.Context(), request)
+	require.NoError(t, err)
+	require.ErrorIs(t, view.CheckIntegrity(), cache.ErrUnverifiable)
+	view.MarkRemounted()
+	require.NoError(t, view.CheckIntegrity())
 }
 
 func TestMountReclaimsItsOwnDeadChunksButNotAnotherMounts(t *testing.T) {
