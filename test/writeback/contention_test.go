@@ -24,7 +24,7 @@ import (
 
 var (
 	writerCount = flag.Int("writers", 150, "the number of concurrent writers")
-	seedCount   = flag.Int("seeds", 3, "the number of random merge histories on each backend")
+	seedCount   = flag.Int("seeds", 2, "the number of random histories of each kind on each backend")
 )
 
 // commitConcurrently mounts one generation for each writer, edits each mount, and then commits them all at once.
