@@ -213,6 +213,10 @@ func (t *transaction) startPurge(workspace *pb.WorkspaceRecord) {
 
 // purgeWorkspace releases the workspace's packs within budget, and then deletes its stages and records.
 func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
+	workspace := t.getWorkspace(workspaceID)
+	if workspace.GetStatus() != statusPurging {
+		return
+	}
 	for packID := range t.scan(makeKey(tablePackReference, workspaceID), nil) {
 		if !budget.spend(1) {
 			t.startTimer(timerPurge, t.global.Clock, workspaceID, nil)
@@ -220,7 +224,7 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 		}
 		t.releasePack(workspaceID, packID)
 	}
-	for _, reference := range t.getWorkspace(workspaceID).GetStages() {
+	for _, reference := range workspace.Stages {
 		t.abortStage(t.getStage(reference.Id))
 	}
 	for _, table := range workspaceTables {
