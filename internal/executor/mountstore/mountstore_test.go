@@ -3,10 +3,13 @@ package mountstore
 import (
 	"flag"
 	"os"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/id"
@@ -56,6 +59,34 @@ func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
 	content, err := store.GetContent(mountID, "notes\xff")
 	require.NoError(t, err)
 	require.Nil(t, content)
+}
+
+// fullDisk has no space until it was asked for its usage a number of times.
+type fullDisk struct {
+	vfs.FS
+	remainingPolls atomic.Int64
+}
+
+func (d *fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.remainingPolls.Add(-1) > 0 {
+		return vfs.DiskUsage{}, nil
+	}
+	return vfs.DiskUsage{AvailBytes: reservedBytes}, nil
+}
+
+func TestWriteToFullDiskWaitsForSpace(t *testing.T) {
+	memory, disk := vfs.NewCrashableMem(), &fullDisk{}
+	disk.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && disk.remainingPolls.Load() > 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	store := openStore(t, disk, "state")
+	disk.remainingPolls.Store(2)
+	require.NoError(t, store.Add(id.New[id.Mount](), &pb.LocalMount{Generation: 3}))
+	require.LessOrEqual(t, disk.remainingPolls.Load(), int64(0))
+	require.Len(t, loadAfterPowerLoss(t, memory), 1)
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
