@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"strings"
 	"time"
 
@@ -106,4 +107,30 @@ func (c *Client) ListOpenMounts(ctx context.Context) ([]OpenMount, error) {
 			return mounts, nil
 		}
 	}
+}
+
+// ContendedPath is a path on which commits were refused.
+type ContendedPath struct {
+	Workspace        string    `json:"workspace"`
+	Path             string    `json:"path"`
+	ConflictCount    int64     `json:"conflicts"`
+	LastConflictTime time.Time `json:"last_conflict_time"`
+}
+
+// MarshalJSON adds path_base64 if Path is not UTF-8.
+func (p ContendedPath) MarshalJSON() ([]byte, error) {
+	type fields ContendedPath
+	return json.Marshal(struct {
+		fields
+		rawPath
+	}{fields(p), newRawPath(p.Path)})
+}
+
+// ListContendedPaths returns the cluster's most contended paths, worst first. The leader counts
+// in memory, and forgets a path after an hour without a conflict.
+func (c *Client) ListContendedPaths(ctx context.Context) ([]ContendedPath, error) {
+	response, err := query(ctx, c, c.service.ListContendedPaths, &pb.ListContendedPathsRequest{})
+	return convertAll(response.GetPaths(), func(path *pb.ContendedPath) ContendedPath {
+		return ContendedPath{path.GetWorkspace(), string(path.GetPath()), path.GetConflictCount(), time.Unix(0, path.GetLastConflictNs()).UTC()}
+	}), err
 }

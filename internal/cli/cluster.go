@@ -11,7 +11,7 @@ import (
 )
 
 func (a *app) newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand(),
+	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand(), a.newClusterContentionCommand(),
 		a.newClusterInitCommand(), a.newClusterBootstrapCommand(), a.newClusterIssueCommand(), a.newClusterRenewCommand(),
 		a.newClusterRotateCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterDeclareLostCommand())
 }
@@ -47,6 +47,25 @@ func (a *app) newClusterMountsCommand() *cobra.Command {
 				out.printLine("EXECUTOR\tWORKSPACE\tGENERATION\tOPENED\tLABELS")
 				for _, mount := range mounts {
 					out.printLine("%s\t%s\t%d\t%s\t%s", mount.Executor, mount.Workspace, mount.Generation, formatTime(mount.OpenedTime), formatLabels(mount.Labels))
+				}
+			})
+		})
+}
+
+func (a *app) newClusterContentionCommand() *cobra.Command {
+	return a.newClientCommand("contention", `List the paths with the most conflicts
+
+Conflicts that a merge or a rerun then resolved count too. The leader counts in memory,
+and forgets a path after an hour without a conflict.`, "snapws cluster contention",
+		func(ctx context.Context, executor *client.Client, _ []string) error {
+			paths, err := executor.ListContendedPaths(ctx)
+			if err != nil {
+				return err
+			}
+			return a.printResult(map[string]any{"paths": paths}, func(out *textWriter) {
+				out.printLine("CONFLICTS\tLAST\tWORKSPACE\tPATH")
+				for _, path := range paths {
+					out.printLine("%d\t%s\t%s\t%s", path.ConflictCount, formatTime(path.LastConflictTime), path.Workspace, formatPath(path.Path))
 				}
 			})
 		})

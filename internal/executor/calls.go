@@ -14,11 +14,11 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/metrics"
 	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
-	requestIDHeader = "Snapws-Request-Id"
 	// maxConcurrentCalls is above the 1,500 writers of one workspace, which may all wait for their turn here.
 	maxConcurrentCalls    = 4096
 	maxConcurrentCaptures = 32
@@ -68,7 +68,7 @@ func (t *callTable) WrapStreamingClient(next connect.StreamingClientFunc) connec
 }
 
 func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.Header, call func(context.Context) error) (err error) {
-	start, method, requestID := time.Now(), path.Base(spec.Procedure), header.Get(requestIDHeader)
+	start, method, requestID := time.Now(), path.Base(spec.Procedure), header.Get(transport.RequestIDHeader)
 	defer func() {
 		code, level := "ok", slog.LevelDebug
 		if err != nil {
@@ -88,7 +88,7 @@ func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
-	ctx, tracker := progress.With(ctx)
+	ctx, tracker := progress.With(transport.WithRequestID(ctx, requestID))
 	if err := t.admit(requestID, tracker); err != nil {
 		return err
 	}

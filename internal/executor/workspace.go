@@ -113,6 +113,12 @@ func (s *service) ListOpenMounts(ctx context.Context, request *pb.ListOpenMounts
 	return writeback.Read(ctx, s.writer, storageAPI.ListOpenMounts, request)
 }
 
+func (s *service) ListContendedPaths(ctx context.Context, request *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
+	return storageclient.CallLeader(ctx, s.storage, func(ctx context.Context, leader storageAPI) (*pb.ListContendedPathsResponse, error) {
+		return leader.ListContendedPaths(ctx, request)
+	})
+}
+
 func (s *service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
 	return s.storage.GetClusterStatus(ctx)
 }

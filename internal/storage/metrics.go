@@ -3,13 +3,16 @@ package storage
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"path"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -30,7 +33,13 @@ func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		start := time.Now()
 		response, err := next(ctx, request)
-		requestDuration.WithLabelValues(path.Base(request.Spec().Procedure)).Observe(time.Since(start).Seconds())
+		method, duration, level := path.Base(request.Spec().Procedure), time.Since(start), slog.LevelDebug
+		requestDuration.WithLabelValues(method).Observe(duration.Seconds())
+		if apierror.HasCode(err, apierror.Internal) || apierror.HasCode(err, apierror.NoSpace) {
+			level = slog.LevelWarn
+		}
+		slog.Log(ctx, level, "request ended", "method", method, "request_id", request.Header().Get(transport.RequestIDHeader),
+			"sender", transport.GetPeer(ctx).Name, "duration", duration, "error", err)
 		return response, err
 	}
 }

@@ -57,6 +57,7 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 		return nil, err
 	}
 	countResult(string(operation.Name()), result)
+	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
 	response := &pb.ProposeResponse{Result: result}
 	if command.GetOpenMount() != nil && result.GetError() == nil {
 		response.CatchUp = s.readCatchUp(request, result)

@@ -29,6 +29,7 @@ type service struct {
 	members      *membership.Controller
 	collector    *gc.Collector
 	reservations *reservation.Queue
+	contention   *contentionTable
 	clock        clockSource
 	// manifestSlots bounds the whole manifests being sent.
 	manifestSlots *semaphore.Weighted
@@ -38,7 +39,7 @@ type service struct {
 func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store) *service {
 	return &service{
 		config: config, self: self, replica: local, packs: packs,
-		reservations: reservation.NewQueue(), manifestSlots: semaphore.NewWeighted(maxManifestStreams),
+		reservations: reservation.NewQueue(), contention: newContentionTable(), manifestSlots: semaphore.NewWeighted(maxManifestStreams),
 	}
 }
 

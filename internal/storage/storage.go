@@ -103,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	api.collector = gc.New(local.nodeID, local, packClient, packs)
 
 	mux := http.NewServeMux()
-	path, handler := pbconnect.NewStorageServiceHandler(api, connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), apierror.WithInterceptor(), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
+	path, handler := pbconnect.NewStorageServiceHandler(api, apierror.WithInterceptor(), connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
 	mux.Handle(path, limitRequestBytes(handler))
 	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, local.Handler()))
 	path, handler = pbconnect.NewBackupServiceHandler(backupService{local, packs}, apierror.WithInterceptor())

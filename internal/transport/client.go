@@ -28,6 +28,16 @@ const (
 // ErrNotConnected marks a request that failed because no connection could be made. The server received none of it.
 var ErrNotConnected = errors.New("cannot connect")
 
+// RequestIDHeader carries the ID under which every node logs a client's call.
+const RequestIDHeader = "Snapws-Request-Id"
+
+type requestIDKey struct{}
+
+// WithRequestID makes the requests sent under the returned context carry requestID.
+func WithRequestID(ctx context.Context, requestID string) context.Context {
+	return context.WithValue(ctx, requestIDKey{}, requestID)
+}
+
 // NewClient returns a client for servers that have serverRole, at "https://" + address.
 func NewClient(self *identity.Identity, serverRole identity.Role) *http.Client {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {

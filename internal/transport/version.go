@@ -16,6 +16,9 @@ type versionSender struct{ *http.Transport }
 func (s versionSender) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
 	request.Header.Set(versionHeader, protocolVersion)
+	if requestID, ok := request.Context().Value(requestIDKey{}).(string); ok {
+		request.Header.Set(RequestIDHeader, requestID)
+	}
 	response, err := s.Transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusUpgradeRequired {
 		_ = response.Body.Close()

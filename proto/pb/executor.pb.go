@@ -2330,7 +2330,7 @@ const file_executor_proto_rawDesc = "" +
 	"\tMergeMode\x12\x13\n" +
 	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
 	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x022\x90\x0e\n" +
+	"\x10MERGE_MODE_UNION\x10\x022\xf3\x0e\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x126\n" +
 	"\x05Mount\x12\x17.snapws.v1.MountRequest\x1a\x14.snapws.v1.MountInfo\x12F\n" +
@@ -2358,7 +2358,8 @@ const file_executor_proto_rawDesc = "" +
 	"\aCollect\x12\x19.snapws.v1.CollectRequest\x1a\x1a.snapws.v1.CollectResponse\x12=\n" +
 	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponse\x12P\n" +
 	"\x10GetClusterStatus\x12\".snapws.v1.GetClusterStatusRequest\x1a\x18.snapws.v1.ClusterStatus\x12U\n" +
-	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12a\n" +
+	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_executor_proto_rawDescOnce sync.Once
@@ -2375,58 +2376,60 @@ func file_executor_proto_rawDescGZIP() []byte {
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_executor_proto_goTypes = []any{
-	(MergeMode)(0),                  // 0: snapws.v1.MergeMode
-	(*WorkspaceRequest)(nil),        // 1: snapws.v1.WorkspaceRequest
-	(*GenerationResponse)(nil),      // 2: snapws.v1.GenerationResponse
-	(*SkippedPath)(nil),             // 3: snapws.v1.SkippedPath
-	(*PathChange)(nil),              // 4: snapws.v1.PathChange
-	(*CreateRequest)(nil),           // 5: snapws.v1.CreateRequest
-	(*CreateResponse)(nil),          // 6: snapws.v1.CreateResponse
-	(*Owner)(nil),                   // 7: snapws.v1.Owner
-	(*MountRequest)(nil),            // 8: snapws.v1.MountRequest
-	(*MountInfo)(nil),               // 9: snapws.v1.MountInfo
-	(*GetStatusRequest)(nil),        // 10: snapws.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 11: snapws.v1.GetStatusResponse
-	(*CommitRequest)(nil),           // 12: snapws.v1.CommitRequest
-	(*CommitResponse)(nil),          // 13: snapws.v1.CommitResponse
-	(*RebaseRequest)(nil),           // 14: snapws.v1.RebaseRequest
-	(*RebaseResponse)(nil),          // 15: snapws.v1.RebaseResponse
-	(*UnmountRequest)(nil),          // 16: snapws.v1.UnmountRequest
-	(*UnmountResponse)(nil),         // 17: snapws.v1.UnmountResponse
-	(*ListMountsRequest)(nil),       // 18: snapws.v1.ListMountsRequest
-	(*ListMountsResponse)(nil),      // 19: snapws.v1.ListMountsResponse
-	(*SetDrainingRequest)(nil),      // 20: snapws.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),     // 21: snapws.v1.SetDrainingResponse
-	(*HoldReservationRequest)(nil),  // 22: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil), // 23: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),      // 24: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                // 25: snapws.v1.Progress
-	(*DiffRequest)(nil),             // 26: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),            // 27: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),             // 28: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),          // 29: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),              // 30: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),        // 31: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),           // 32: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),          // 33: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),        // 34: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),          // 35: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil), // 36: snapws.v1.GetClusterStatusRequest
-	nil,                             // 37: snapws.v1.MountRequest.LabelsEntry
-	nil,                             // 38: snapws.v1.MountInfo.LabelsEntry
-	(*PathRules)(nil),               // 39: snapws.v1.PathRules
-	(*ListWorkspacesRequest)(nil),   // 40: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),          // 41: snapws.v1.ReadLogRequest
-	(*CollectRequest)(nil),          // 42: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),           // 43: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),   // 44: snapws.v1.ListOpenMountsRequest
-	(*ListWorkspacesResponse)(nil),  // 45: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),         // 46: snapws.v1.ReadLogResponse
-	(*WorkspaceInfo)(nil),           // 47: snapws.v1.WorkspaceInfo
-	(*CollectResponse)(nil),         // 48: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),          // 49: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),           // 50: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),  // 51: snapws.v1.ListOpenMountsResponse
+	(MergeMode)(0),                     // 0: snapws.v1.MergeMode
+	(*WorkspaceRequest)(nil),           // 1: snapws.v1.WorkspaceRequest
+	(*GenerationResponse)(nil),         // 2: snapws.v1.GenerationResponse
+	(*SkippedPath)(nil),                // 3: snapws.v1.SkippedPath
+	(*PathChange)(nil),                 // 4: snapws.v1.PathChange
+	(*CreateRequest)(nil),              // 5: snapws.v1.CreateRequest
+	(*CreateResponse)(nil),             // 6: snapws.v1.CreateResponse
+	(*Owner)(nil),                      // 7: snapws.v1.Owner
+	(*MountRequest)(nil),               // 8: snapws.v1.MountRequest
+	(*MountInfo)(nil),                  // 9: snapws.v1.MountInfo
+	(*GetStatusRequest)(nil),           // 10: snapws.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 11: snapws.v1.GetStatusResponse
+	(*CommitRequest)(nil),              // 12: snapws.v1.CommitRequest
+	(*CommitResponse)(nil),             // 13: snapws.v1.CommitResponse
+	(*RebaseRequest)(nil),              // 14: snapws.v1.RebaseRequest
+	(*RebaseResponse)(nil),             // 15: snapws.v1.RebaseResponse
+	(*UnmountRequest)(nil),             // 16: snapws.v1.UnmountRequest
+	(*UnmountResponse)(nil),            // 17: snapws.v1.UnmountResponse
+	(*ListMountsRequest)(nil),          // 18: snapws.v1.ListMountsRequest
+	(*ListMountsResponse)(nil),         // 19: snapws.v1.ListMountsResponse
+	(*SetDrainingRequest)(nil),         // 20: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),        // 21: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),     // 22: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil),    // 23: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),         // 24: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 25: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 26: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 27: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 28: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 29: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 30: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 31: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 32: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 33: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 34: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 35: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 36: snapws.v1.GetClusterStatusRequest
+	nil,                                // 37: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 38: snapws.v1.MountInfo.LabelsEntry
+	(*PathRules)(nil),                  // 39: snapws.v1.PathRules
+	(*ListWorkspacesRequest)(nil),      // 40: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 41: snapws.v1.ReadLogRequest
+	(*CollectRequest)(nil),             // 42: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 43: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 44: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 45: snapws.v1.ListContendedPathsRequest
+	(*ListWorkspacesResponse)(nil),     // 46: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 47: snapws.v1.ReadLogResponse
+	(*WorkspaceInfo)(nil),              // 48: snapws.v1.WorkspaceInfo
+	(*CollectResponse)(nil),            // 49: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 50: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 51: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 52: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 53: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
@@ -2469,34 +2472,36 @@ var file_executor_proto_depIdxs = []int32{
 	43, // 37: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
 	36, // 38: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
 	44, // 39: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	6,  // 40: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	9,  // 41: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	11, // 42: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	13, // 43: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	15, // 44: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	17, // 45: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	19, // 46: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	21, // 47: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	23, // 48: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	25, // 49: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	45, // 50: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	46, // 51: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	27, // 52: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	6,  // 53: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 54: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 55: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	47, // 56: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	47, // 57: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	39, // 58: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	33, // 59: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 60: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	35, // 61: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	48, // 62: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	49, // 63: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	50, // 64: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	51, // 65: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	40, // [40:66] is the sub-list for method output_type
-	14, // [14:40] is the sub-list for method input_type
+	45, // 40: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	6,  // 41: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	9,  // 42: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	11, // 43: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	13, // 44: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	15, // 45: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	17, // 46: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	19, // 47: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	21, // 48: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	23, // 49: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	25, // 50: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	46, // 51: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	47, // 52: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	27, // 53: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	6,  // 54: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	2,  // 55: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	2,  // 56: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	48, // 57: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	48, // 58: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	39, // 59: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	33, // 60: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	2,  // 61: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	35, // 62: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	49, // 63: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	50, // 64: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	51, // 65: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	52, // 66: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	53, // 67: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	41, // [41:68] is the sub-list for method output_type
+	14, // [14:41] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name

@@ -1140,6 +1140,154 @@ func (x *ListOpenMountsResponse) GetMore() bool {
 	return false
 }
 
+type ListContendedPathsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListContendedPathsRequest) Reset() {
+	*x = ListContendedPathsRequest{}
+	mi := &file_storage_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListContendedPathsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListContendedPathsRequest) ProtoMessage() {}
+
+func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListContendedPathsRequest.ProtoReflect.Descriptor instead.
+func (*ListContendedPathsRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{20}
+}
+
+type ContendedPath struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Workspace      string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Path           []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	ConflictCount  int64                  `protobuf:"varint,3,opt,name=conflict_count,json=conflictCount,proto3" json:"conflict_count,omitempty"`
+	LastConflictNs int64                  `protobuf:"varint,4,opt,name=last_conflict_ns,json=lastConflictNs,proto3" json:"last_conflict_ns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ContendedPath) Reset() {
+	*x = ContendedPath{}
+	mi := &file_storage_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContendedPath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContendedPath) ProtoMessage() {}
+
+func (x *ContendedPath) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContendedPath.ProtoReflect.Descriptor instead.
+func (*ContendedPath) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ContendedPath) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *ContendedPath) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ContendedPath) GetConflictCount() int64 {
+	if x != nil {
+		return x.ConflictCount
+	}
+	return 0
+}
+
+func (x *ContendedPath) GetLastConflictNs() int64 {
+	if x != nil {
+		return x.LastConflictNs
+	}
+	return 0
+}
+
+type ListContendedPathsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []*ContendedPath       `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListContendedPathsResponse) Reset() {
+	*x = ListContendedPathsResponse{}
+	mi := &file_storage_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListContendedPathsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListContendedPathsResponse) ProtoMessage() {}
+
+func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListContendedPathsResponse.ProtoReflect.Descriptor instead.
+func (*ListContendedPathsResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListContendedPathsResponse) GetPaths() []*ContendedPath {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1148,7 +1296,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1308,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1321,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{20}
+	return file_storage_proto_rawDescGZIP(), []int{23}
 }
 
 type GetNodeStatusResponse struct {
@@ -1189,7 +1337,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1349,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1362,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{21}
+	return file_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetNodeStatusResponse) GetNode() *NodeStatus {
@@ -1262,7 +1410,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1422,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1435,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{22}
+	return file_storage_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CollectRequest) GetWorkspace() string {
@@ -1306,7 +1454,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1466,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1479,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{23}
+	return file_storage_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectResponse) GetFreedBytes() int64 {
@@ -1351,7 +1499,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1511,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1524,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{24}
+	return file_storage_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyRequest) GetWorkspace() string {
@@ -1395,7 +1543,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1555,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1568,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{25}
+	return file_storage_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VerifyResponse) GetProblems() []string {
@@ -1439,7 +1587,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1599,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1612,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{26}
+	return file_storage_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -1483,7 +1631,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1643,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1656,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{27}
+	return file_storage_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1529,7 +1677,7 @@ type MembershipProgress struct {
 
 func (x *MembershipProgress) Reset() {
 	*x = MembershipProgress{}
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1689,7 @@ func (x *MembershipProgress) String() string {
 func (*MembershipProgress) ProtoMessage() {}
 
 func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1702,7 @@ func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipProgress.ProtoReflect.Descriptor instead.
 func (*MembershipProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{28}
+	return file_storage_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MembershipProgress) GetMembership() *Membership {
@@ -1650,7 +1798,15 @@ const file_storage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
 	"\x16ListOpenMountsResponse\x120\n" +
 	"\x06mounts\x18\x01 \x03(\v2\x18.snapws.v1.OpenMountInfoR\x06mounts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x16\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x1b\n" +
+	"\x19ListContendedPathsRequest\"\x92\x01\n" +
+	"\rContendedPath\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12%\n" +
+	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
+	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
+	"\x1aListContendedPathsResponse\x12.\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\xc0\x01\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
@@ -1678,7 +1834,7 @@ const file_storage_proto_rawDesc = "" +
 	"membership\x18\x01 \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
-	"waitingFor2\x8f\t\n" +
+	"waitingFor2\xf2\t\n" +
 	"\x0eStorageService\x12@\n" +
 	"\aPropose\x12\x19.snapws.v1.ProposeRequest\x1a\x1a.snapws.v1.ProposeResponse\x12D\n" +
 	"\aReserve\x12\x19.snapws.v1.ReserveRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12a\n" +
@@ -1689,7 +1845,8 @@ const file_storage_proto_rawDesc = "" +
 	"\fReadManifest\x12\x1e.snapws.v1.ReadManifestRequest\x1a\x17.snapws.v1.ManifestPage0\x01\x12L\n" +
 	"\vReadEntries\x12\x1d.snapws.v1.ReadEntriesRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12R\n" +
 	"\rLookupRequest\x12\x1f.snapws.v1.LookupRequestRequest\x1a .snapws.v1.LookupRequestResponse\x12U\n" +
-	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12R\n" +
+	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12a\n" +
+	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponse\x12R\n" +
 	"\rGetNodeStatus\x12\x1f.snapws.v1.GetNodeStatusRequest\x1a .snapws.v1.GetNodeStatusResponse\x12@\n" +
 	"\aCollect\x12\x19.snapws.v1.CollectRequest\x1a\x1a.snapws.v1.CollectResponse\x12=\n" +
 	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponse\x12G\n" +
@@ -1708,7 +1865,7 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_storage_proto_goTypes = []any{
 	(*ProposeRequest)(nil),             // 0: snapws.v1.ProposeRequest
 	(*ProposeResponse)(nil),            // 1: snapws.v1.ProposeResponse
@@ -1730,81 +1887,87 @@ var file_storage_proto_goTypes = []any{
 	(*ListOpenMountsRequest)(nil),      // 17: snapws.v1.ListOpenMountsRequest
 	(*OpenMountInfo)(nil),              // 18: snapws.v1.OpenMountInfo
 	(*ListOpenMountsResponse)(nil),     // 19: snapws.v1.ListOpenMountsResponse
-	(*GetNodeStatusRequest)(nil),       // 20: snapws.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),      // 21: snapws.v1.GetNodeStatusResponse
-	(*CollectRequest)(nil),             // 22: snapws.v1.CollectRequest
-	(*CollectResponse)(nil),            // 23: snapws.v1.CollectResponse
-	(*VerifyRequest)(nil),              // 24: snapws.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 25: snapws.v1.VerifyResponse
-	(*AddMemberRequest)(nil),           // 26: snapws.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),        // 27: snapws.v1.RemoveMemberRequest
-	(*MembershipProgress)(nil),         // 28: snapws.v1.MembershipProgress
-	nil,                                // 29: snapws.v1.OpenMountInfo.LabelsEntry
-	(*Command)(nil),                    // 30: snapws.v1.Command
-	(*Result)(nil),                     // 31: snapws.v1.Result
-	(*WorkspaceInfo)(nil),              // 32: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),             // 33: snapws.v1.GenerationInfo
-	(*Entry)(nil),                      // 34: snapws.v1.Entry
-	(*InlineChunk)(nil),                // 35: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                 // 36: snapws.v1.NodeStatus
-	(*Membership)(nil),                 // 37: snapws.v1.Membership
-	(*Member)(nil),                     // 38: snapws.v1.Member
+	(*ListContendedPathsRequest)(nil),  // 20: snapws.v1.ListContendedPathsRequest
+	(*ContendedPath)(nil),              // 21: snapws.v1.ContendedPath
+	(*ListContendedPathsResponse)(nil), // 22: snapws.v1.ListContendedPathsResponse
+	(*GetNodeStatusRequest)(nil),       // 23: snapws.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),      // 24: snapws.v1.GetNodeStatusResponse
+	(*CollectRequest)(nil),             // 25: snapws.v1.CollectRequest
+	(*CollectResponse)(nil),            // 26: snapws.v1.CollectResponse
+	(*VerifyRequest)(nil),              // 27: snapws.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 28: snapws.v1.VerifyResponse
+	(*AddMemberRequest)(nil),           // 29: snapws.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),        // 30: snapws.v1.RemoveMemberRequest
+	(*MembershipProgress)(nil),         // 31: snapws.v1.MembershipProgress
+	nil,                                // 32: snapws.v1.OpenMountInfo.LabelsEntry
+	(*Command)(nil),                    // 33: snapws.v1.Command
+	(*Result)(nil),                     // 34: snapws.v1.Result
+	(*WorkspaceInfo)(nil),              // 35: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),             // 36: snapws.v1.GenerationInfo
+	(*Entry)(nil),                      // 37: snapws.v1.Entry
+	(*InlineChunk)(nil),                // 38: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                 // 39: snapws.v1.NodeStatus
+	(*Membership)(nil),                 // 40: snapws.v1.Membership
+	(*Member)(nil),                     // 41: snapws.v1.Member
 }
 var file_storage_proto_depIdxs = []int32{
-	30, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
-	31, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
+	33, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
+	34, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
 	11, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
 	12, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
-	32, // 4: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	33, // 5: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	34, // 6: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	35, // 7: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	34, // 8: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	35, // 4: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	36, // 5: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	37, // 6: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	38, // 7: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	37, // 8: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
 	13, // 9: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	35, // 10: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	30, // 11: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	31, // 12: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	29, // 13: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	38, // 10: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	33, // 11: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	34, // 12: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	32, // 13: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
 	18, // 14: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	36, // 15: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	37, // 16: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	38, // 17: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
-	37, // 18: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
-	0,  // 19: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	2,  // 20: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	3,  // 21: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	5,  // 22: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	6,  // 23: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	8,  // 24: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	10, // 25: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	12, // 26: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	15, // 27: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	17, // 28: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	20, // 29: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	22, // 30: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	24, // 31: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	26, // 32: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
-	27, // 33: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
-	1,  // 34: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	14, // 35: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	4,  // 36: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	32, // 37: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	7,  // 38: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	9,  // 39: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	11, // 40: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	14, // 41: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	16, // 42: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	19, // 43: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	21, // 44: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	23, // 45: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	25, // 46: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	28, // 47: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
-	28, // 48: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
-	34, // [34:49] is the sub-list for method output_type
-	19, // [19:34] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	21, // 15: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
+	39, // 16: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	40, // 17: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	41, // 18: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	40, // 19: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	0,  // 20: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
+	2,  // 21: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	3,  // 22: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	5,  // 23: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	6,  // 24: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	8,  // 25: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	10, // 26: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	12, // 27: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	15, // 28: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	17, // 29: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	20, // 30: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	23, // 31: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	25, // 32: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	27, // 33: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	29, // 34: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	30, // 35: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	1,  // 36: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	14, // 37: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	4,  // 38: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	35, // 39: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	7,  // 40: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	9,  // 41: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	11, // 42: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	14, // 43: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	16, // 44: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	19, // 45: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	22, // 46: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	24, // 47: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	26, // 48: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	28, // 49: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	31, // 50: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	31, // 51: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	36, // [36:52] is the sub-list for method output_type
+	20, // [20:36] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -1821,7 +1984,7 @@ func file_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

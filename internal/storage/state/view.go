@@ -72,6 +72,12 @@ func (v *View) ListWorkspaces(request *pb.ListWorkspacesRequest) (_ *pb.ListWork
 	return response, nil
 }
 
+// GetWorkspaceName returns "" for a workspace that no longer exists.
+func (v *View) GetWorkspaceName(workspaceID []byte) (_ string, err error) {
+	defer catchFailure(&err)
+	return v.getWorkspace(workspaceID).GetName(), nil
+}
+
 // ListOpenMounts returns one page of the open mounts, by ID.
 func (v *View) ListOpenMounts(request *pb.ListOpenMountsRequest) (_ *pb.ListOpenMountsResponse, err error) {
 	defer catchFailure(&err)

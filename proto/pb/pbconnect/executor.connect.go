@@ -96,6 +96,9 @@ const (
 	// ExecutorServiceListOpenMountsProcedure is the fully-qualified name of the ExecutorService's
 	// ListOpenMounts RPC.
 	ExecutorServiceListOpenMountsProcedure = "/snapws.v1.ExecutorService/ListOpenMounts"
+	// ExecutorServiceListContendedPathsProcedure is the fully-qualified name of the ExecutorService's
+	// ListContendedPaths RPC.
+	ExecutorServiceListContendedPathsProcedure = "/snapws.v1.ExecutorService/ListContendedPaths"
 )
 
 // ExecutorServiceClient is a client for the snapws.v1.ExecutorService service.
@@ -130,6 +133,7 @@ type ExecutorServiceClient interface {
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	GetClusterStatus(context.Context, *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
 }
 
 // NewExecutorServiceClient constructs a client for the snapws.v1.ExecutorService service. By
@@ -299,37 +303,44 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("ListOpenMounts")),
 			connect.WithClientOptions(opts...),
 		),
+		listContendedPaths: connect.NewClient[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse](
+			httpClient,
+			baseURL+ExecutorServiceListContendedPathsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListContendedPaths")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // executorServiceClient implements ExecutorServiceClient.
 type executorServiceClient struct {
-	create           *connect.Client[pb.CreateRequest, pb.CreateResponse]
-	mount            *connect.Client[pb.MountRequest, pb.MountInfo]
-	getStatus        *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
-	commit           *connect.Client[pb.CommitRequest, pb.CommitResponse]
-	rebase           *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
-	unmount          *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
-	listMounts       *connect.Client[pb.ListMountsRequest, pb.ListMountsResponse]
-	setDraining      *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
-	holdReservation  *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
-	getProgress      *connect.Client[pb.GetProgressRequest, pb.Progress]
-	listWorkspaces   *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
-	readLog          *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
-	diff             *connect.Client[pb.DiffRequest, pb.DiffResponse]
-	fork             *connect.Client[pb.ForkRequest, pb.CreateResponse]
-	restore          *connect.Client[pb.RestoreRequest, pb.GenerationResponse]
-	tag              *connect.Client[pb.TagRequest, pb.GenerationResponse]
-	delete           *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
-	undelete         *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
-	configure        *connect.Client[pb.ConfigureRequest, pb.PathRules]
-	export           *connect.Client[pb.ExportRequest, pb.ExportResponse]
-	prefetch         *connect.Client[pb.WorkspaceRequest, pb.GenerationResponse]
-	locate           *connect.Client[pb.WorkspaceRequest, pb.LocateResponse]
-	collect          *connect.Client[pb.CollectRequest, pb.CollectResponse]
-	verify           *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
-	getClusterStatus *connect.Client[pb.GetClusterStatusRequest, pb.ClusterStatus]
-	listOpenMounts   *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
+	create             *connect.Client[pb.CreateRequest, pb.CreateResponse]
+	mount              *connect.Client[pb.MountRequest, pb.MountInfo]
+	getStatus          *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
+	commit             *connect.Client[pb.CommitRequest, pb.CommitResponse]
+	rebase             *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
+	unmount            *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
+	listMounts         *connect.Client[pb.ListMountsRequest, pb.ListMountsResponse]
+	setDraining        *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
+	holdReservation    *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
+	getProgress        *connect.Client[pb.GetProgressRequest, pb.Progress]
+	listWorkspaces     *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
+	readLog            *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
+	diff               *connect.Client[pb.DiffRequest, pb.DiffResponse]
+	fork               *connect.Client[pb.ForkRequest, pb.CreateResponse]
+	restore            *connect.Client[pb.RestoreRequest, pb.GenerationResponse]
+	tag                *connect.Client[pb.TagRequest, pb.GenerationResponse]
+	delete             *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
+	undelete           *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
+	configure          *connect.Client[pb.ConfigureRequest, pb.PathRules]
+	export             *connect.Client[pb.ExportRequest, pb.ExportResponse]
+	prefetch           *connect.Client[pb.WorkspaceRequest, pb.GenerationResponse]
+	locate             *connect.Client[pb.WorkspaceRequest, pb.LocateResponse]
+	collect            *connect.Client[pb.CollectRequest, pb.CollectResponse]
+	verify             *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
+	getClusterStatus   *connect.Client[pb.GetClusterStatusRequest, pb.ClusterStatus]
+	listOpenMounts     *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
+	listContendedPaths *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
 }
 
 // Create calls snapws.v1.ExecutorService.Create.
@@ -558,6 +569,15 @@ func (c *executorServiceClient) ListOpenMounts(ctx context.Context, req *pb.List
 	return nil, err
 }
 
+// ListContendedPaths calls snapws.v1.ExecutorService.ListContendedPaths.
+func (c *executorServiceClient) ListContendedPaths(ctx context.Context, req *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
+	response, err := c.listContendedPaths.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ExecutorServiceHandler is an implementation of the snapws.v1.ExecutorService service.
 type ExecutorServiceHandler interface {
 	Create(context.Context, *pb.CreateRequest) (*pb.CreateResponse, error)
@@ -590,6 +610,7 @@ type ExecutorServiceHandler interface {
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	GetClusterStatus(context.Context, *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
 }
 
 // NewExecutorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -755,6 +776,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("ListOpenMounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceListContendedPathsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceListContendedPathsProcedure,
+		svc.ListContendedPaths,
+		connect.WithSchema(executorServiceMethods.ByName("ListContendedPaths")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/snapws.v1.ExecutorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ExecutorServiceCreateProcedure:
@@ -809,6 +836,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceGetClusterStatusHandler.ServeHTTP(w, r)
 		case ExecutorServiceListOpenMountsProcedure:
 			executorServiceListOpenMountsHandler.ServeHTTP(w, r)
+		case ExecutorServiceListContendedPathsProcedure:
+			executorServiceListContendedPathsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -920,4 +949,8 @@ func (UnimplementedExecutorServiceHandler) GetClusterStatus(context.Context, *pb
 
 func (UnimplementedExecutorServiceHandler) ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListOpenMounts is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListContendedPaths is not implemented"))
 }

@@ -60,6 +60,9 @@ const (
 	// StorageServiceListOpenMountsProcedure is the fully-qualified name of the StorageService's
 	// ListOpenMounts RPC.
 	StorageServiceListOpenMountsProcedure = "/snapws.v1.StorageService/ListOpenMounts"
+	// StorageServiceListContendedPathsProcedure is the fully-qualified name of the StorageService's
+	// ListContendedPaths RPC.
+	StorageServiceListContendedPathsProcedure = "/snapws.v1.StorageService/ListContendedPaths"
 	// StorageServiceGetNodeStatusProcedure is the fully-qualified name of the StorageService's
 	// GetNodeStatus RPC.
 	StorageServiceGetNodeStatusProcedure = "/snapws.v1.StorageService/GetNodeStatus"
@@ -90,6 +93,8 @@ type StorageServiceClient interface {
 	ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	// Leader only. The paths with the most conflicts in its memory.
+	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
 	// Answered from this node's own view, also without a quorum.
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
@@ -171,6 +176,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("ListOpenMounts")),
 			connect.WithClientOptions(opts...),
 		),
+		listContendedPaths: connect.NewClient[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse](
+			httpClient,
+			baseURL+StorageServiceListContendedPathsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListContendedPaths")),
+			connect.WithClientOptions(opts...),
+		),
 		getNodeStatus: connect.NewClient[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse](
 			httpClient,
 			baseURL+StorageServiceGetNodeStatusProcedure,
@@ -216,6 +227,7 @@ type storageServiceClient struct {
 	readEntries        *connect.Client[pb.ReadEntriesRequest, pb.ReadEntriesResponse]
 	lookupRequest      *connect.Client[pb.LookupRequestRequest, pb.LookupRequestResponse]
 	listOpenMounts     *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
+	listContendedPaths *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
 	getNodeStatus      *connect.Client[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse]
 	collect            *connect.Client[pb.CollectRequest, pb.CollectResponse]
 	verify             *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
@@ -309,6 +321,15 @@ func (c *storageServiceClient) ListOpenMounts(ctx context.Context, req *pb.ListO
 	return nil, err
 }
 
+// ListContendedPaths calls snapws.v1.StorageService.ListContendedPaths.
+func (c *storageServiceClient) ListContendedPaths(ctx context.Context, req *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
+	response, err := c.listContendedPaths.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetNodeStatus calls snapws.v1.StorageService.GetNodeStatus.
 func (c *storageServiceClient) GetNodeStatus(ctx context.Context, req *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	response, err := c.getNodeStatus.CallUnary(ctx, connect.NewRequest(req))
@@ -369,6 +390,8 @@ type StorageServiceHandler interface {
 	ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	// Leader only. The paths with the most conflicts in its memory.
+	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
 	// Answered from this node's own view, also without a quorum.
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
@@ -446,6 +469,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("ListOpenMounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceListContendedPathsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListContendedPathsProcedure,
+		svc.ListContendedPaths,
+		connect.WithSchema(storageServiceMethods.ByName("ListContendedPaths")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceGetNodeStatusHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceGetNodeStatusProcedure,
 		svc.GetNodeStatus,
@@ -498,6 +527,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceLookupRequestHandler.ServeHTTP(w, r)
 		case StorageServiceListOpenMountsProcedure:
 			storageServiceListOpenMountsHandler.ServeHTTP(w, r)
+		case StorageServiceListContendedPathsProcedure:
+			storageServiceListContendedPathsHandler.ServeHTTP(w, r)
 		case StorageServiceGetNodeStatusProcedure:
 			storageServiceGetNodeStatusHandler.ServeHTTP(w, r)
 		case StorageServiceCollectProcedure:
@@ -555,6 +586,10 @@ func (UnimplementedStorageServiceHandler) LookupRequest(context.Context, *pb.Loo
 
 func (UnimplementedStorageServiceHandler) ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListOpenMounts is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListContendedPaths is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {

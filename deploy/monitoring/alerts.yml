@@ -1,0 +1,70 @@
+# Prometheus alert rules for one cluster. They expect the scrape jobs snapws-storage and snapws-executor.
+# docs/runbook.md has a section for each alert.
+groups:
+  - name: snapws
+    rules:
+      - alert: SnapwsNoLeader
+        expr: absent(snapws_consensus_is_leader == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No storage node leads, so no run can mount or commit."}
+      - alert: SnapwsQuorumAtRisk
+        expr: sum(snapws_consensus_is_recovered) <= floor(count(up{job="snapws-storage"}) / 2) + 1 < count(up{job="snapws-storage"})
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Only {{ $value }} storage nodes are up to date; one more failure stops the cluster."}
+      - alert: SnapwsStorageNodeDown
+        expr: up{job="snapws-storage"} == 0 or snapws_consensus_is_recovered{job="snapws-storage"} == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Storage node {{ $labels.instance }} is down or has not caught up."}
+      - alert: SnapwsFrequentElections
+        expr: max(delta(snapws_consensus_term[15m])) > 30
+        labels: {severity: ticket}
+        annotations: {summary: "The Raft term rose by {{ $value }} in 15 minutes."}
+      - alert: SnapwsRedundancyLow
+        expr: sum(snapws_pack_under_redundant) + sum(snapws_pack_missing_shards) > 0
+        for: 1h
+        labels: {severity: page}
+        annotations: {summary: "Packs have lacked shards for an hour."}
+      - alert: SnapwsDamagedData
+        expr: increase(snapws_pack_damaged_shards_total[1h]) > 0 or increase(snapws_cache_damaged_segments_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found damaged files."}
+      - alert: SnapwsStorageDiskLow
+        expr: snapws_storage_disk_free_bytes / snapws_storage_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Storage node {{ $labels.instance }} has under 15% of its disk free."}
+      - alert: SnapwsCollectionFailing
+        expr: sum(rate(snapws_gc_passes_total{result="failed"}[30m])) / sum(rate(snapws_gc_passes_total[30m])) > 0.5
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Most collection passes fail, so storage grows."}
+      - alert: SnapwsSlowLog
+        expr: histogram_quantile(0.99, sum by (le) (rate(snapws_consensus_proposal_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of a log entry is {{ $value }} s."}
+      - alert: SnapwsRequestsFailing
+        expr: >
+          sum(rate(snapws_executor_request_seconds_count{code=~"internal|unavailable|outcome_unknown|no_space"}[5m]))
+          / sum(rate(snapws_executor_request_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of client calls fail."}
+      - alert: SnapwsManyConflicts
+        expr: sum(rate(snapws_executor_request_seconds_count{method="Commit",code="conflict"}[15m])) / sum(rate(snapws_executor_request_seconds_count{method="Commit"}[15m])) > 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 20% of commits end in a conflict."}
+      - alert: SnapwsExecutorDown
+        expr: up{job="snapws-executor"} == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Executor {{ $labels.instance }} is down, and its mounts cannot commit."}
+      - alert: SnapwsCertificateExpiring
+        expr: snapws_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within three weeks."}
