@@ -61,10 +61,11 @@ type Client struct {
 	// RetryTimeout is how long a call repeats failed requests without any progress. Set it before the first call.
 	RetryTimeout time.Duration
 
-	httpClient *http.Client
-	cluster    Cluster
-	zone       string
-	health     healthTracker
+	httpClient  *http.Client
+	cluster     Cluster
+	zone        string
+	health      healthTracker
+	packBuffers packBuffers
 
 	uploadMemory, spanSlots, stripeSlots, resolveSlots *semaphore.Weighted
 	hedgeSlots                                         chan struct{}

@@ -65,7 +65,7 @@ func (c *Client) Upload(ctx context.Context, refs []chunk.Ref, read ReadFunc) ([
 			if err := c.uploadMemory.Acquire(ctx, int64(capacity+workerCount*frameMemory)); err != nil {
 				return err
 			}
-			buffer := pool.Get(capacity)
+			buffer := c.packBuffers.getBuffer(capacity)
 			builder := pack.NewBuilder(buffer)
 			frameCount, err := fillPack(ctx, builder, frames, workerCount, read)
 			c.uploadMemory.Release(int64(workerCount * frameMemory))
@@ -94,7 +94,7 @@ func (c *Client) Upload(ctx context.Context, refs []chunk.Ref, read ReadFunc) ([
 }
 
 func (c *Client) releasePack(buffer []byte) {
-	pool.Put(buffer)
+	c.packBuffers.putBuffer(buffer)
 	c.uploadMemory.Release(int64(len(buffer)))
 }
 
