@@ -23,8 +23,8 @@ const (
 	uploadMemoryLimit = 224 << 20
 	// maxConcurrentSpans bounds the range reads in flight. Each holds at most maxSpanSize and one decoded frame.
 	maxConcurrentSpans = 64
-	// maxConcurrentHedges bounds the reads that are hedged at once, and so the duplicate
-	// bytes when everything is slow because a link or the processor is saturated.
+	// maxConcurrentHedges bounds the reads that are hedged against silence at once, and so
+	// the duplicate bytes when every node looks silent because the processor is saturated.
 	maxConcurrentHedges = 2
 	// maxConcurrentStripes bounds the reads that hold a buffer for each of k shards.
 	maxConcurrentStripes  = 16
@@ -75,7 +75,7 @@ type Client struct {
 func New(httpClient *http.Client, cluster Cluster, zone string) *Client {
 	return &Client{
 		RetryTimeout: defaultRetryTimeout, httpClient: httpClient, cluster: cluster, zone: zone,
-		health:       healthTracker{suspects: map[uint64]suspicion{}, readLatency: minHedgeDelay},
+		health:       healthTracker{suspects: map[uint64]suspicion{}, receiveTimes: map[uint64]time.Time{}, readLatency: initialReadLatency},
 		uploadMemory: semaphore.NewWeighted(uploadMemoryLimit),
 		spanSlots:    semaphore.NewWeighted(maxConcurrentSpans),
 		stripeSlots:  semaphore.NewWeighted(maxConcurrentStripes),

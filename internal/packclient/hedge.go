@@ -4,68 +4,14 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const (
-	minHedgeDelay = 20 * time.Millisecond
-	maxHedgeDelay = time.Second
-
-	minSuspicionPeriod = 500 * time.Millisecond
-	maxSuspicionPeriod = 16 * time.Second
-)
-
-// healthTracker remembers which nodes recently failed or lost to a hedge, so that
-// only the first requests pay for a slow node. It affects the order of attempts only.
-type healthTracker struct {
-	mutex    sync.Mutex
-	suspects map[uint64]suspicion
-	// readLatency is a moving average over range reads.
-	readLatency time.Duration
-}
-
-type suspicion struct {
-	expiry time.Time
-	period time.Duration
-}
-
-func (h *healthTracker) isSuspect(member *pb.Member) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return time.Now().Before(h.suspects[member.GetId()].expiry)
-}
-
-// recordFailure doubles the period for a node that fails again after its last period ended.
-func (h *healthTracker) recordFailure(member *pb.Member) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if previous, now := h.suspects[member.GetId()], time.Now(); member != nil && now.After(previous.expiry) {
-		period := min(max(2*previous.period, minSuspicionPeriod), maxSuspicionPeriod)
-		h.suspects[member.GetId()] = suspicion{expiry: now.Add(period), period: period}
-	}
-}
-
-func (h *healthTracker) recordSuccess(member *pb.Member) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	delete(h.suspects, member.GetId())
-}
-
-func (h *healthTracker) recordReadLatency(latency time.Duration) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.readLatency += (latency - h.readLatency) / 8
-}
-
-func (h *healthTracker) getReadHedgeDelay() time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return min(minHedgeDelay+4*h.readLatency, maxHedgeDelay)
-}
+// maxUnhedgedTime is how long a read waits for a node that trickles bytes, whatever the hedge budget.
+const maxUnhedgedTime = 10 * time.Second
 
 // hedgedRequest needs requiredCount successful attempts on distinct candidates. A failure
 // starts the next candidate at once, and a slow attempt starts it after a delay.
@@ -77,9 +23,10 @@ type hedgedRequest struct {
 	// getDelay returns the time from the latest start or success to the next hedge.
 	// firstLatency is that of the first successful attempt, or 0.
 	getDelay func(firstLatency time.Duration) time.Duration
-	// isProgressing, if set, can postpone a hedge by another delay.
-	isProgressing func() bool
-	// slots, if set, has room for the requests that may hedge at once.
+	// hedgeBytes, if set, is what a hedge reads. A node that is slow but sending looks the same as a
+	// saturated link, where a hedge does harm. Such a hedge comes later, and from the hedge budget.
+	hedgeBytes int
+	// slots, if set, has room for the requests that may hedge against silence at once.
 	slots chan struct{}
 }
 
@@ -124,6 +71,14 @@ func (c *Client) runHedged(parent context.Context, request hedgedRequest) ([]int
 			timer.Reset(request.getDelay(firstLatency))
 		}
 	}
+	isWaitingForSilentNode := func() bool {
+		for index := range running {
+			if request.hedgeBytes == 0 || c.health.isSilent(request.candidates[index], request.getDelay(firstLatency)) {
+				return true
+			}
+		}
+		return false
+	}
 	for len(succeeded) < request.requiredCount {
 		for len(succeeded)+len(running) < request.requiredCount {
 			if parent.Err() != nil {
@@ -151,18 +106,24 @@ func (c *Client) runHedged(parent context.Context, request hedgedRequest) ([]int
 			}
 			timer.Reset(request.getDelay(firstLatency))
 		case <-timer.C:
-			switch {
-			case request.isProgressing != nil && request.isProgressing():
-				timer.Reset(request.getDelay(firstLatency))
-			case hasSlot:
-				startHedge()
-			case slices.ContainsFunc(startTimes, time.Time.IsZero):
+			delay, elapsed := request.getDelay(firstLatency), time.Since(slices.MaxFunc(startTimes, time.Time.Compare))
+			switch isSilent := isWaitingForSilentNode(); {
+			case !slices.ContainsFunc(startTimes, time.Time.IsZero):
+			case isSilent && !hasSlot:
 				requestedSlot = request.slots
+			case isSilent, elapsed > maxUnhedgedTime, elapsed > 2*delay && c.health.takeHedgeBudget(request.hedgeBytes):
+				startHedge()
+			default:
+				timer.Reset(delay)
 			}
 		case requestedSlot <- struct{}{}:
-			defer func() { <-request.slots }()
-			requestedSlot, hasSlot = nil, true
-			startHedge()
+			if requestedSlot, hasSlot = nil, isWaitingForSilentNode(); hasSlot {
+				defer func() { <-request.slots }()
+				startHedge()
+			} else {
+				<-request.slots
+				timer.Reset(request.getDelay(firstLatency))
+			}
 		}
 	}
 	for index := range running {

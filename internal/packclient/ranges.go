@@ -22,8 +22,6 @@ import (
 const (
 	// maxSpanSize bounds one range read.
 	maxSpanSize = 1 << 20
-	// maxHedgePostponements bounds how long a read that still receives bytes goes without a hedge.
-	maxHedgePostponements = 4
 	// wholePackConcurrency is the number of parallel reads of ReadPack.
 	wholePackConcurrency = 8
 )
@@ -143,16 +141,10 @@ func (r *packReader) readPart(ctx context.Context, holders []*pb.Member, shardIn
 	// The first attempt writes to destination, and each later one to its own buffer.
 	buffers := make([][]byte, len(candidates))
 	defer releaseBuffers(buffers)
-	var isDestinationUsed, hasReceived, isBusy atomic.Bool
-	onReceive := func() { hasReceived.Store(true) }
-	postponementCount := 0
+	var isDestinationUsed, isBusy atomic.Bool
 	succeeded, err := r.client.runHedged(ctx, hedgedRequest{
-		candidates: candidates, requiredCount: 1, slots: r.client.hedgeSlots,
+		candidates: candidates, requiredCount: 1, slots: r.client.hedgeSlots, hedgeBytes: len(destination) * r.layout.DataShards,
 		getDelay: func(time.Duration) time.Duration { return r.client.health.getReadHedgeDelay() },
-		isProgressing: func() bool {
-			postponementCount++
-			return hasReceived.Swap(false) && postponementCount <= maxHedgePostponements
-		},
 		attempt: func(ctx context.Context, index int) error {
 			buffer := destination
 			if isDestinationUsed.Swap(true) {
@@ -163,9 +155,9 @@ func (r *packReader) readPart(ctx context.Context, holders []*pb.Member, shardIn
 				if isBusy.Load() {
 					return apierror.New(apierror.Busy, "reconstruction would add load")
 				}
-				return r.readStripe(ctx, others, offset, len(buffer), map[uint32][]byte{shardIndex: buffer}, onReceive)
+				return r.readStripe(ctx, others, offset, len(buffer), map[uint32][]byte{shardIndex: buffer})
 			}
-			err := r.client.getShardRange(ctx, candidates[index], pack.ShardID{Layout: r.layout.ID, Index: shardIndex}, offset, buffer, onReceive)
+			err := r.client.getShardRange(ctx, candidates[index], pack.ShardID{Layout: r.layout.ID, Index: shardIndex}, offset, buffer)
 			isBusy.Store(apierror.HasCode(err, apierror.Busy))
 			return err
 		},
@@ -186,13 +178,13 @@ func (r *packReader) readStripes(ctx context.Context, holders []*pb.Member, data
 		for index := range r.layout.DataShards {
 			destinations[uint32(index)] = data[index*shardSize+offset:][:length]
 		}
-		group.Go(func() error { return r.readStripe(ctx, holders, offset, length, destinations, func() {}) })
+		group.Go(func() error { return r.readStripe(ctx, holders, offset, length, destinations) })
 	}
 	return group.Wait()
 }
 
 // readStripe reads the same range of k shards, and fills destinations, which maps indexes of data shards to buffers.
-func (r *packReader) readStripe(ctx context.Context, holders []*pb.Member, offset, length int, destinations map[uint32][]byte, onReceive func()) error {
+func (r *packReader) readStripe(ctx context.Context, holders []*pb.Member, offset, length int, destinations map[uint32][]byte) error {
 	if err := r.client.stripeSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -200,12 +192,12 @@ func (r *packReader) readStripe(ctx context.Context, holders []*pb.Member, offse
 	buffers := make([][]byte, len(holders))
 	defer releaseBuffers(buffers)
 	succeeded, err := r.client.runHedged(ctx, hedgedRequest{
-		candidates: holders, requiredCount: r.layout.DataShards,
+		candidates: holders, requiredCount: r.layout.DataShards, hedgeBytes: length,
 		getDelay: func(time.Duration) time.Duration { return r.client.health.getReadHedgeDelay() },
 		attempt: func(ctx context.Context, index int) error {
 			buffers[index] = pool.Get(length)
 			shardID := pack.ShardID{Layout: r.layout.ID, Index: r.shardIndexes[holders[index].GetId()]}
-			return r.client.getShardRange(ctx, holders[index], shardID, offset, buffers[index], onReceive)
+			return r.client.getShardRange(ctx, holders[index], shardID, offset, buffers[index])
 		},
 	})
 	if err != nil {

@@ -84,7 +84,7 @@ func (r *revocableReader) revoke() {
 }
 
 // getShardRange fills destination from offset in a shard's data. It makes one attempt.
-func (c *Client) getShardRange(ctx context.Context, member *pb.Member, shardID pack.ShardID, offset int, destination []byte, onReceive func()) error {
+func (c *Client) getShardRange(ctx context.Context, member *pb.Member, shardID pack.ShardID, offset int, destination []byte) error {
 	ctx, reportProgress, stop := watchProgress(ctx, readStallTimeout)
 	defer stop()
 	url := fmt.Sprintf("%s?offset=%d&length=%d", getShardURL(member, shardID), offset, len(destination))
@@ -102,7 +102,7 @@ func (c *Client) getShardRange(ctx context.Context, member *pb.Member, shardID p
 			}
 			destination = destination[count:]
 			reportProgress()
-			onReceive()
+			c.health.recordReceived(member, count)
 		}
 		c.health.recordReadLatency(time.Since(startTime))
 		return nil
