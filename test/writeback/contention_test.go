@@ -50,7 +50,11 @@ func commitConcurrently(w *workspace, options client.CommitOptions, edit func(in
 		})
 	}
 	require.NoError(w.t, committers.Wait())
-	w.t.Logf("%d commits took %v", len(paths), time.Since(start))
+	attemptCount := 0
+	for _, result := range results {
+		attemptCount += result.Attempts
+	}
+	w.t.Logf("%d commits took %v and %d attempts", len(paths), time.Since(start), attemptCount)
 	return results
 }
 
