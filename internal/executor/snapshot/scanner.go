@@ -132,11 +132,11 @@ func (s *Scanner) Capture(ctx context.Context, options CaptureOptions) (capture 
 }
 
 // Check calls check, if it is not nil, with a capture.
-func (s *Scanner) Check(ctx context.Context, check func(*Capture) error) error {
+func (s *Scanner) Check(ctx context.Context, options CaptureOptions, check func(*Capture) error) error {
 	if check == nil {
 		return nil
 	}
-	capture, err := s.Capture(ctx, CaptureOptions{})
+	capture, err := s.Capture(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -145,10 +145,10 @@ func (s *Scanner) Check(ctx context.Context, check func(*Capture) error) error {
 }
 
 func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, error) {
-	root, err := s.walk(w, options)
+	root, err := s.walk(w, options, nil)
 	if err == nil && !options.SinglePass {
 		first := root
-		if root, err = s.walk(w, options); err == nil {
+		if root, err = s.walk(w, options, first); err == nil {
 			if path, found := findDifference(first, root, options.AllowOpenFiles); found {
 				err = changedError{path}
 			}
@@ -173,9 +173,10 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 }
 
 // walk makes one pass and updates the stat cache, also from a pass that failed.
-func (s *Scanner) walk(w *workers, options CaptureOptions) (*node, error) {
+func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node) (*node, error) {
 	pass := walker{Scanner: s, workers: w, options: options}
-	root, err := pass.walkRoot()
+	root := &node{}
+	err := pass.walkNode(s.Root, ".", "", root, previous)
 	isStale := err == nil && int64(len(s.cache)) > 2*pass.nodeCount.Load()
 	if isStale {
 		clear(s.cache)

@@ -71,14 +71,9 @@ type walker struct {
 	byteCount atomic.Int64
 }
 
-func (w *walker) walkRoot() (*node, error) {
-	root := &node{kind: manifest.Directory}
-	return root, w.walkNode(w.Root, ".", "", root)
-}
-
-// walkNode fills n with what is at name in parent.
-func (w *walker) walkNode(parent int, name, path string, n *node) error {
-	err := w.readNode(parent, name, path, n)
+// walkNode fills n with what is at name in parent. previous is the same path in the preceding pass, or nil.
+func (w *walker) walkNode(parent int, name, path string, n, previous *node) error {
+	err := w.readNode(parent, name, path, n, previous)
 	errno, isErrno := err.(unix.Errno) //nolint:errorlint // A wrapped errno comes from a descendant, and is already classified.
 	switch {
 	case !isErrno && !errors.Is(err, io.ErrUnexpectedEOF):
@@ -102,7 +97,7 @@ func isReplacementError(errno unix.Errno) bool {
 
 var specialFileReasons = map[uint32]string{unix.S_IFSOCK: "socket", unix.S_IFIFO: "FIFO", unix.S_IFCHR: "character device", unix.S_IFBLK: "block device"}
 
-func (w *walker) readNode(parent int, name, path string, n *node) error {
+func (w *walker) readNode(parent int, name, path string, n, previous *node) error {
 	var stat unix.Stat_t
 	if err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return err
@@ -131,22 +126,27 @@ func (w *walker) readNode(parent int, name, path string, n *node) error {
 	switch fileType {
 	case unix.S_IFDIR:
 		n.kind = manifest.Directory
-		return w.withOpenNode(parent, name, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n) })
+		return w.withOpenNode(parent, name, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n, previous) })
 	case unix.S_IFREG:
 		n.kind = manifest.File
 		return w.withOpenNode(parent, name, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, n) })
 	case unix.S_IFLNK:
-		var buffer [manifest.MaxPathBytes + 1]byte
-		length, err := unix.Readlinkat(parent, name, buffer[:])
-		n.kind, n.target = manifest.Symlink, string(buffer[:max(length, 0)])
-		return err
+		n.kind = manifest.Symlink
+		return readLink(parent, name, n)
 	default:
 		n.skipReason = specialFileReasons[fileType]
 		return nil
 	}
 }
 
-// withOpenNode calls function with a descriptor of n and its overlayfs attributes read.
+func readLink(parent int, name string, n *node) error {
+	var buffer [manifest.MaxPathBytes + 1]byte
+	length, err := unix.Readlinkat(parent, name, buffer[:])
+	n.target = string(buffer[:max(length, 0)])
+	return err
+}
+
+// withOpenNode calls function with a descriptor of n.
 func (w *walker) withOpenNode(parent int, name string, n *node, flags int, permission uint32, function func(descriptor int) error) (err error) {
 	var descriptor int
 	if w.mayChangeModes && n.version.mode&permission != permission {
@@ -165,34 +165,49 @@ func (w *walker) withOpenNode(parent int, name string, n *node, flags int, permi
 		return err
 	}
 	defer unix.Close(descriptor)
-	if w.IsUpper {
-		if err := readOverlayAttributes(descriptor, n); err != nil {
-			return err
-		}
-	}
 	return function(descriptor)
 }
 
-func (w *walker) readDirectory(directory int, path string, n *node) error {
+func (w *walker) readDirectory(directory int, path string, n, previous *node) error {
+	// An unchanged ctime means unchanged names and attributes.
+	isUnchanged := previous != nil && previous.version == n.version && n.version.changedNanos != 0
+	if isUnchanged {
+		n.children, n.redirect, n.isOpaque = make([]node, len(previous.children)), previous.redirect, previous.isOpaque
+		for index := range n.children {
+			n.children[index].name = previous.children[index].name
+		}
+	} else if err := w.listDirectory(directory, n); err != nil {
+		return err
+	}
+	// An upper directory can hold a whiteout for each entry of the base.
+	if err := manifest.ValidateTotals(w.nodeCount.Add(int64(len(n.children)))-int64(w.baseTree.Len()), 0); err != nil {
+		return err
+	}
+	prefix := manifest.GetPrefix(path)
+	return w.forEach(len(n.children), func(index int) error {
+		child, previousChild := &n.children[index], (*node)(nil)
+		if isUnchanged {
+			previousChild = &previous.children[index]
+		}
+		return w.walkNode(directory, child.name, prefix+child.name, child, previousChild)
+	})
+}
+
+func (w *walker) listDirectory(directory int, n *node) error {
 	names, err := readNames(directory)
 	if err != nil {
 		return err
 	}
-	// An upper directory can hold a whiteout for each entry of the base.
-	if err := manifest.ValidateTotals(w.nodeCount.Add(int64(len(names)))-int64(w.baseTree.Len()), 0); err != nil {
-		return err
-	}
 	n.children = make([]node, len(names))
-	prefix := manifest.GetPrefix(path)
-	return w.forEach(len(names), func(index int) error {
-		n.children[index].name = names[index]
-		return w.walkNode(directory, names[index], prefix+names[index], &n.children[index])
-	})
+	for index, name := range names {
+		n.children[index].name = name
+	}
+	return w.readOverlayAttributes(directory, n)
 }
 
 func (w *walker) readFile(file int, n *node) error {
-	if n.isMetacopy {
-		return nil
+	if err := w.readOverlayAttributes(file, n); err != nil || n.isMetacopy {
+		return err
 	}
 	// The name may have been replaced since it was examined, and the stat cache must not mix two files.
 	var stat unix.Stat_t
@@ -242,7 +257,10 @@ func readChunkAt(file, index int, data []byte) error {
 
 // readOverlayAttributes decodes the attributes that overlayfs keeps on upper files. A run cannot
 // forge them: overlayfs refuses or escapes these names, and the upper directory is out of its reach.
-func readOverlayAttributes(descriptor int, n *node) error {
+func (w *walker) readOverlayAttributes(descriptor int, n *node) error {
+	if !w.IsUpper {
+		return nil
+	}
 	var buffer [manifest.MaxPathBytes + 1]byte
 	var firstErr error
 	getAttribute := func(name string) (string, bool) {

@@ -5,12 +5,17 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quillfern/snapws/internal/chunk"
 )
 
-// maxWorkerCount is where a file system's locks stop more threads from helping.
-const maxWorkerCount = 16
+const (
+	// maxWorkerCount is where a file system's locks stop more threads from helping.
+	maxWorkerCount = 16
+	// serialPeriod keeps a small traversal on one thread: waking others would cost more than it saves.
+	serialPeriod = time.Millisecond
+)
 
 var chunkBuffers = sync.Pool{New: func() any { return new([chunk.MaxSize]byte) }}
 
@@ -20,12 +25,13 @@ type workers struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	credentials Credentials
+	start       time.Time
 	idleCount   atomic.Int32
 }
 
 // runWorkers calls function, and gives it and every worker the credentials.
 func runWorkers(ctx context.Context, credentials Credentials, function func(*workers) error) error {
-	w := &workers{credentials: credentials}
+	w := &workers{credentials: credentials, start: time.Now()}
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
 	w.idleCount.Store(int32(min(runtime.GOMAXPROCS(0), maxWorkerCount) - 1))
@@ -60,7 +66,7 @@ func (w *workers) forEach(count int, function func(index int) error) error {
 
 func (w *workers) reserveWorker() bool {
 	count := w.idleCount.Load()
-	return count > 0 && w.idleCount.CompareAndSwap(count, count-1)
+	return count > 0 && time.Since(w.start) > serialPeriod && w.idleCount.CompareAndSwap(count, count-1)
 }
 
 func (w *workers) recordError(err error) {

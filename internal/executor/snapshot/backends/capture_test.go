@@ -19,7 +19,7 @@ import (
 const hashedCounter = "snapws_capture_hashed_bytes_total"
 
 func TestOnlyChangedBytesAreHashed(t *testing.T) {
-	forEachVariantAlone(t, allVariants, func(f *fixture) {
+	forEachVariant(t, allVariants, func(f *fixture) {
 		mount := f.mount(f.createBase("mkdir d; seq 100000 >d/large; echo 1 >small"))
 		require.Zero(f, f.measureCounter(hashedCounter, func() { f.requireChanges(mount, "") }))
 		f.runScript(mount.Target, "mv d e; echo 12345 >small")
@@ -96,7 +96,7 @@ func TestFilesOpenForWriting(t *testing.T) {
 }
 
 func TestSkippedPaths(t *testing.T) {
-	forEachVariantAlone(t, allVariants, func(f *fixture) {
+	forEachVariant(t, allVariants, func(f *fixture) {
 		mount := f.mount(f.createBase("echo 1 >replaced; echo 2 >tracked.log"))
 		f.runScript(mount.Target, "rm replaced; mkfifo replaced; mkdir build.log; seq 1000 >build.log/output; echo 3 >tracked.log")
 		require.NoError(f, unix.Mknod(mount.Target+"/socket", unix.S_IFSOCK, 0))
@@ -150,7 +150,7 @@ func TestCaptureIsAtomic(t *testing.T) {
 		}
 
 		options := snapshot.CaptureOptions{Exclude: func(path string, _ bool) bool {
-			return path == "m/50" && os.Chmod(mount.Target+"/m/1", 0o600) != nil
+			return path == "m/1" && os.Chmod(mount.Target+"/m/1", 0o600) != nil
 		}}
 		_, err := mount.Capture(f.Context(), options)
 		f.requireCode(err, apierror.Busy)

@@ -43,7 +43,6 @@ const (
 var (
 	allVariants     = []string{variantOverlay, variantLoop, variantLazy, variantCopy}
 	overlayVariants = allVariants[:3]
-	imageVariants   = allVariants[:2]
 )
 
 // testBase is a generation whose chunks are spread over several segment files.
@@ -98,18 +97,8 @@ type fixture struct {
 	segmentCount int
 }
 
+// forEachVariant runs one test at a time: a fork would briefly hold the other tests' open files, and make their mounts busy.
 func forEachVariant(t *testing.T, variants []string, test func(*fixture)) {
-	t.Parallel()
-	for _, variant := range variants {
-		t.Run(variant, func(t *testing.T) {
-			t.Parallel()
-			test(newFixture(t, variant))
-		})
-	}
-}
-
-// forEachVariantAlone is for the tests that measure counters of the whole process.
-func forEachVariantAlone(t *testing.T, variants []string, test func(*fixture)) {
 	for _, variant := range variants {
 		t.Run(variant, func(t *testing.T) { test(newFixture(t, variant)) })
 	}
@@ -126,7 +115,9 @@ func newFixture(t testing.TB, variant string) *fixture {
 		if f.backend != nil {
 			require.NoError(t, f.backend.Close())
 		}
-		require.NoError(t, snapshot.RemoveTree(unix.AT_FDCWD, directory))
+		parent, err := os.Open(filepath.Dir(directory))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(snapshot.RemoveTree(int(parent.Fd()), filepath.Base(directory)), parent.Close()))
 	})
 	f.open()
 	return f

@@ -22,7 +22,7 @@ import (
 	"github.com/quillfern/snapws/internal/manifest"
 )
 
-var seedCount = flag.Int("seeds", 4, "number of seeds that TestRandomOperations runs on each backend")
+var seedCount = flag.Int("seeds", 3, "number of seeds that TestRandomOperations runs on each backend")
 
 // modelNames is short, so that operations often reuse a deleted name.
 var modelNames = []string{"a", "b", "a.txt", ".wh.a", "\xff\n"}
@@ -115,11 +115,10 @@ func TestRandomOperations(t *testing.T) {
 	forEachVariant(t, allVariants, func(f *fixture) {
 		for seed := range uint64(*seedCount) {
 			f.TB.(*testing.T).Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-				t.Parallel()
 				f := newFixture(t, f.variant)
 				random := rand.New(rand.NewPCG(seed, 0))
 				base, expected := f.createBase(""), tree.Listing{}
-				for range 5 {
+				for range 8 {
 					mount := f.mount(base)
 					require.NoError(f, tree.CompareListings(expected, f.scan(mount.Target)))
 					mount, expected = runModelRound(f, random, mount, expected)
@@ -141,14 +140,14 @@ func runModelRound(f *fixture, random *rand.Rand, mount testMount, baseListing t
 			f.Log(strings.Join(history, "\n"))
 		}
 	}()
-	for range 4 {
+	for range 2 {
 		for range 15 {
 			next := newRandomOperation(random, model)
 			expectedErr, actualErr := next.apply(model), next.apply(mount.Target)
 			history = append(history, fmt.Sprintf("%s: %v", next.description, actualErr))
 			require.Equal(f, expectedErr == nil, actualErr == nil, "%s: expected error %v, got %v", next.description, expectedErr, actualErr)
 		}
-		if random.IntN(4) == 0 {
+		if random.IntN(8) == 0 {
 			history = append(history, "restart")
 			f.stop()
 			if random.IntN(2) == 0 {

@@ -23,7 +23,6 @@ import (
 // TestWithoutPrivilege repeats the suite as an ordinary user, for whom only the copy backend works.
 func TestWithoutPrivilege(t *testing.T) {
 	requireRoot(t)
-	t.Parallel()
 	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^Test/^copy$", "-test.v")
 	command.Dir, command.Env = "/", append(os.Environ(), "SNAPWS_REQUIRE_OVERLAY=0", "TMPDIR=/tmp")
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: otherUser, Gid: otherUser}}
@@ -279,11 +278,14 @@ func TestRedirectLimit(t *testing.T) {
 	})
 }
 
-func TestLayersAreSharedAndRebuilt(t *testing.T) {
+func TestLayersAreSharedAndMerged(t *testing.T) {
 	const counter = "snapws_overlay_image_entries_total"
-	forEachVariantAlone(t, imageVariants, func(f *fixture) {
+	forEachVariant(t, []string{variantOverlay}, func(f *fixture) {
 		f.segmentCount = 1
-		base := f.createBase("mkdir d; cd d; seq 2000 | xargs touch; echo 0 >1")
+		base := f.createBase("mkdir d; cd d; echo 0 >1")
+		for index := range 1999 {
+			base.tree = base.tree.Apply([]manifest.Entry{{Path: fmt.Sprint("d/", index+2), Kind: manifest.File, Mode: 0o644}})
+		}
 		var mount testMount
 		require.Equal(f, 2001, f.measureCounter(counter, func() { mount = f.mount(base) }))
 		require.Zero(f, f.measureCounter(counter, func() { f.mount(base) }))
@@ -301,18 +303,19 @@ func TestLayersAreSharedAndRebuilt(t *testing.T) {
 		}
 		require.Equal(f, 2000, f.measureCounter(counter, func() { f.mount(moved) }))
 
-		// Without rebuilding, these deltas would total 45,000 entries.
+		// A mount's own work does not grow with the distance from the base, and merges keep the stack shallow.
 		require.Less(f, f.measureCounter(counter, func() {
-			for round := range 100 {
+			for round := range 40 {
 				var changes []manifest.Entry
-				for index := range 9 {
+				for index := range 100 {
 					changes = append(changes, manifest.Entry{Path: fmt.Sprint("new", round, "-", index), Kind: manifest.File, Mode: 0o644})
 				}
 				moved = &testBase{workspaceID: moved.workspaceID, tree: moved.tree.Apply(changes), locations: moved.locations, segments: moved.segments}
+				require.NoError(f, mount.Unmount(f.Context(), nil))
 				mount = f.mount(moved)
 			}
-		}), 35_000)
-		require.Len(f, f.scan(mount.Target), 2900)
+		}), 40*41/2*100, "that is the cost of one delta on a fixed base")
+		require.Len(f, f.scan(mount.Target), 6000)
 	})
 }
 

@@ -62,6 +62,8 @@ type Image struct {
 	Header, Body []byte
 	// Devices lists the segments in the order in which the mount must name them.
 	Devices []string
+	// EntryCount is the number of inodes besides the root.
+	EntryCount int
 }
 
 type dirent struct {
@@ -98,6 +100,7 @@ func Build(children map[string][]manifest.Entry, locate Locator) (Image, error) 
 	}
 	b.alignBody(BlockSize)
 	b.writeHeader(rootNid)
+	b.EntryCount = int(b.inodeCount) - 1
 	return b.Image, nil
 }
 

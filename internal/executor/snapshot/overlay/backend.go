@@ -1,10 +1,10 @@
 // Package overlay is the snapshot backend that shows a generation through overlayfs:
 //
 //	upper directory   private to the run; a capture walks only this
-//	EROFS delta       the paths that differ from the base image
-//	EROFS base image  every path of a recent generation; inodes point into cache segments
+//	EROFS deltas      the paths that differ from the layers below
+//	EROFS base image  every path of an earlier generation; inodes point into cache segments
 //
-// A lazy mount has one FUSE layer instead of the two images. Only lazy mounts need this process.
+// A lazy mount has one FUSE layer instead of the images. Only lazy mounts need this process.
 package overlay
 
 import (
@@ -65,7 +65,7 @@ type Options struct {
 type background struct {
 	// teardowns wait for the kernel: an RCU grace period, or a sync of the upper file system.
 	teardowns errgroup.Group
-	builds    errgroup.Group
+	merges    errgroup.Group
 }
 
 func (b *background) closeMount(descriptor int) {
@@ -78,10 +78,10 @@ type Backend struct {
 	// mountsPath is the parent of the private directories.
 	mountsPath string
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
-	safeMounts     int
-	overlayOptions []string
-	layers         *layerCache
-	background     background
+	safeMounts int
+	isVolatile bool
+	layers     *layerCache
+	background background
 	// inheritedDevices has the device number of each overlay that was mounted at Open.
 	inheritedDevices map[id.Mount]uint64
 
@@ -100,7 +100,7 @@ func Open(directory string, options Options) (*Backend, error) {
 	}
 	b := &Backend{state: state, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
 	b.background.teardowns.SetLimit(256)
-	b.background.builds.SetLimit(2)
+	b.background.merges.SetLimit(2)
 	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: options.ForceLoopDevices, background: &b.background})
 	b.namespaces, _ = simplelru.NewLRU(maxOwnerCount, func(_ owner, namespace *os.File) { namespace.Close() }) // The size is positive.
 	if err = b.openSafeMounts(); err == nil {
@@ -305,7 +305,7 @@ func (b *Backend) RetireSegment(segmentPath string) { b.layers.retireSegment(seg
 func (b *Backend) Close() error {
 	close(b.closing)
 	b.evictor.Wait()
-	err := b.background.builds.Wait()
+	err := b.background.merges.Wait()
 	b.layers.evict(time.Now().Add(time.Hour))
 	b.namespaces.Purge()
 	if b.safeMounts >= 0 {

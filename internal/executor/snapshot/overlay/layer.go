@@ -17,29 +17,33 @@ import (
 
 var imageEntriesTotal = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 	Name: "snapws_overlay_image_entries_total",
-	Help: "Entries written into EROFS images.",
-}, []string{"layer"})
+	Help: "Entries written into EROFS images, during a mount or by a background merge.",
+}, []string{"cause"})
 
 // layer is an EROFS image, mounted but attached nowhere, and its file is unlinked. So it needs no cleanup
 // after a crash. An overlay holds its own reference in the kernel, and outlives both the layer and this process.
 type layer struct {
 	// tree is the content of this layer together with those below it.
-	tree     manifest.Tree
-	segments []string
-	mount    int
+	tree       manifest.Tree
+	entryCount int
+	segments   []string
+	mount      int
 	// loopDevice is the image's device if loop devices are in use.
 	loopDevice     string
 	referenceCount atomic.Int32
 }
 
-func (l *layer) acquire() *layer {
-	l.referenceCount.Add(1)
-	return l
+// acquire returns a copy of layers that holds a reference to each.
+func acquire(layers []*layer) []*layer {
+	for _, l := range layers {
+		l.referenceCount.Add(1)
+	}
+	return slices.Clone(layers)
 }
 
 // isUsableFor reports whether every segment that the layer reads stays intact for as long as base is open.
 func (l *layer) isUsableFor(base snapshot.Base) bool {
-	return l != nil && !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
+	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
 }
 
 // layerFactory creates and destroys layers.
@@ -89,14 +93,15 @@ func (f *layerFactory) createLayer(entries snapshot.Layer, tree manifest.Tree, l
 		}
 		options = append(options, "device="+device)
 	}
-	l := &layer{tree: tree, segments: image.Devices}
+	l := &layer{tree: tree, entryCount: image.EntryCount, segments: image.Devices}
+	l.referenceCount.Store(1)
 	if f.usesLoopDevices {
 		l.loopDevice = source
 	}
 	if l.mount, err = createMount("erofs", options, safeAttributes, runDirectly); err != nil {
 		return nil, err
 	}
-	return l.acquire(), nil
+	return l, nil
 }
 
 func (f *layerFactory) writeImage(image erofs.Image) (*os.File, error) {
@@ -124,7 +129,7 @@ func (f *layerFactory) openMount(l *layer) (int, error) {
 
 func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
-		if l != nil && l.referenceCount.Add(-1) == 0 {
+		if l.referenceCount.Add(-1) == 0 {
 			f.background.closeMount(l.mount)
 		}
 	}

@@ -15,21 +15,26 @@ import (
 
 const (
 	maxCachedWorkspaces = 1024
-	// maxCachedEntries bounds the trees that base layers keep in memory.
+	// maxCachedEntries bounds the trees that layers keep in memory.
 	maxCachedEntries = 2_000_000
-	// maxCachedDeltas covers concurrent mounts that arrive out of generation order.
-	maxCachedDeltas = 3
-	idleTimeout     = 10 * time.Minute
-	// minRebuildCost is a small base's cost in entries: a new image also starts with a cold page cache.
-	minRebuildCost = 16384
+	idleTimeout      = 10 * time.Minute
+
+	// maxLayerCount keeps the lowerdir option within 255 bytes. It is reached only while merges lag.
+	maxLayerCount = 10
+	// mergeRatio is how many times larger than all layers above it a layer must be to stay out of a merge.
+	mergeRatio = 8
+	// minMergeCount spreads the fixed cost of a merge over several mounts.
+	minMergeCount = 3
+	// minBaseEntries is the least size that a base counts as, because a new one starts with a cold page cache.
+	minBaseEntries = 8192
 )
 
-// layerCache shares layers between the mounts of a workspace: one base image of a
-// whole generation, and deltas from it to the generations that were mounted last.
+// layerCache shares layers between the mounts of a workspace. Each workspace has a
+// stack: a base image of a whole generation, and above it deltas to later ones.
 //
-// A delta grows with every commit, so the base is rebuilt in the background once
-// its deltas have together cost as much as a rebuild. That is within a factor of
-// two of the best schedule, whatever the traffic.
+// A mount adds only its difference from the top, so its cost does not depend on the
+// size of the workspace or the age of the base. As in a log-structured merge tree, layers
+// of similar size are merged in the background, which keeps the depth logarithmic.
 type layerCache struct {
 	*layerFactory
 
@@ -43,13 +48,11 @@ type workspaceLayers struct {
 	entryCount int
 
 	// mutex guards the remaining fields. It is held during a build, so that concurrent mounts share the result.
-	mutex  sync.Mutex
-	base   *layer
-	deltas []*layer
-	// deltaCost is the number of entries in all deltas that were built on base.
-	deltaCost    int
-	isRebuilding bool
-	isEvicted    bool
+	mutex sync.Mutex
+	// stack starts with the base.
+	stack     []*layer
+	isMerging bool
+	isEvicted bool
 }
 
 func newLayerCache(factory *layerFactory) *layerCache {
@@ -57,85 +60,84 @@ func newLayerCache(factory *layerFactory) *layerCache {
 	return &layerCache{layerFactory: factory, workspaces: workspaces}
 }
 
-// acquireLayers returns the layers that show base, topmost first. The caller releases them.
+// acquireLayers returns the layers that show base, lowest first. The caller releases them.
 func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 	tree := base.Tree()
 	w := c.lockWorkspace(base.WorkspaceID(), tree.Len())
 	defer w.mutex.Unlock()
-	if w.base.isUsableFor(base) {
-		if w.base.tree.Digest() == tree.Digest() {
-			return []*layer{w.base.acquire()}, nil
-		}
-		delta, err := c.findDelta(w, base)
-		if err != nil {
-			return nil, err
-		} else if delta != nil {
-			return []*layer{delta.acquire(), w.base.acquire()}, nil
+	depth := 0
+	for depth < len(w.stack) && w.stack[depth].isUsableFor(base) {
+		if depth++; w.stack[depth-1].tree.Digest() == tree.Digest() {
+			return acquire(w.stack[:depth]), nil
 		}
 	}
-	image, err := c.createBase(base)
+	depth = min(depth, maxLayerCount-1)
+	entries, entryCount := snapshot.NewLayer(getTopTree(w.stack[:depth]), tree)
+	if depth > 0 && entryCount > tree.Len()/2+64 { // The stack holds too little of this generation.
+		depth = 0
+		entries, _ = snapshot.NewLayer(manifest.Tree{}, tree)
+	}
+	top, err := c.createLayer(entries, tree, base.LocateChunkFile)
 	if err != nil {
 		return nil, err
 	}
-	c.replaceBase(w, image)
-	return []*layer{image.acquire()}, nil
-}
-
-// findDelta returns a cached or new delta, or nil if a new base is no more expensive.
-func (c *layerCache) findDelta(w *workspaceLayers, base snapshot.Base) (*layer, error) {
-	tree := base.Tree()
-	for _, delta := range w.deltas {
-		if delta.tree.Digest() == tree.Digest() && delta.isUsableFor(base) {
-			return delta, nil
-		}
-	}
-	entries, entryCount := snapshot.NewLayer(w.base.tree, tree)
-	if entryCount > tree.Len()/2+64 {
-		return nil, nil
-	}
-	delta, err := c.createLayer(entries, tree, base.LocateChunkFile)
-	if err != nil {
-		return nil, err
-	}
-	imageEntriesTotal.WithLabelValues("delta").Add(float64(entryCount))
-	if w.deltas = append(w.deltas, delta); len(w.deltas) > maxCachedDeltas {
-		c.release(w.deltas[0])
-		w.deltas = slices.Delete(w.deltas, 0, 1)
-	}
-	if w.deltaCost += entryCount; w.deltaCost >= max(tree.Len(), minRebuildCost) && !w.isRebuilding {
-		oldBase := w.base
-		w.isRebuilding = c.background.builds.TryGo(func() error {
-			c.rebuildBase(w, oldBase, base)
+	imageEntriesTotal.WithLabelValues("mount").Add(float64(top.entryCount))
+	c.replaceLayers(w, depth, len(w.stack), top)
+	if start := findMergeStart(w.stack); len(w.stack)-start >= minMergeCount && !w.isMerging {
+		layers := slices.Clone(w.stack)
+		w.isMerging = c.background.merges.TryGo(func() error {
+			c.merge(w, layers, start, base)
 			return nil
 		})
 	}
-	return delta, nil
+	return acquire(w.stack), nil
 }
 
-func (c *layerCache) createBase(base snapshot.Base) (*layer, error) {
-	entries, entryCount := snapshot.NewLayer(manifest.Tree{}, base.Tree())
-	imageEntriesTotal.WithLabelValues("base").Add(float64(entryCount))
-	return c.createLayer(entries, base.Tree(), base.LocateChunkFile)
+func getTopTree(layers []*layer) manifest.Tree {
+	if len(layers) == 0 {
+		return manifest.Tree{}
+	}
+	return layers[len(layers)-1].tree
 }
 
-func (c *layerCache) rebuildBase(w *workspaceLayers, oldBase *layer, base snapshot.Base) {
-	image, err := c.createBase(base)
+// findMergeStart returns the index of the lowest layer that is not much larger than the layers above it.
+func findMergeStart(stack []*layer) int {
+	start, entriesAbove := len(stack)-1, 0
+	for index, l := range slices.Backward(stack) {
+		if l.entryCount <= mergeRatio*entriesAbove && (index > 0 || minBaseEntries <= mergeRatio*entriesAbove) {
+			start = index
+		}
+		entriesAbove += l.entryCount
+	}
+	return start
+}
+
+// merge replaces layers[start:], whose top shows base, by one layer. Layers that
+// were added meanwhile stay valid, because they depend only on the content below them.
+func (c *layerCache) merge(w *workspaceLayers, layers []*layer, start int, base snapshot.Base) {
+	entries, _ := snapshot.NewLayer(getTopTree(layers[:start]), base.Tree())
+	merged, err := c.createLayer(entries, base.Tree(), base.LocateChunkFile)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isRebuilding = false
+	w.isMerging = false
+	if err != nil { // The mount may have ended and released base. The next mount tries again.
+		slog.Debug("cannot merge layers", "workspace", base.WorkspaceID(), "error", err)
+		return
+	}
+	imageEntriesTotal.WithLabelValues("merge").Add(float64(merged.entryCount))
 	switch {
-	case err != nil: // The mount may have ended and released base. The next delta tries again.
-		slog.Debug("cannot rebuild a base image", "workspace", base.WorkspaceID(), "error", err)
-	case w.base != oldBase:
-		c.release(image)
+	case len(layers) <= len(w.stack) && slices.Equal(w.stack[:len(layers)], layers):
+		c.replaceLayers(w, start, len(layers), merged)
+	case start < len(w.stack) && slices.Equal(w.stack[:start+1], layers[:start+1]): // The full stack's top was replaced.
+		c.replaceLayers(w, start, len(w.stack), merged)
 	default:
-		c.replaceBase(w, image)
+		c.release(merged)
 	}
 }
 
-func (c *layerCache) replaceBase(w *workspaceLayers, image *layer) {
-	c.release(append(w.deltas, w.base)...)
-	w.base, w.deltas, w.deltaCost = image, nil, 0
+func (c *layerCache) replaceLayers(w *workspaceLayers, start, end int, replacement ...*layer) {
+	c.release(w.stack[start:end]...)
+	w.stack = slices.Replace(w.stack, start, end, replacement...)
 }
 
 func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *workspaceLayers {
@@ -178,7 +180,7 @@ func (c *layerCache) evict(usedBefore time.Time) {
 	for _, w := range evicted {
 		w.mutex.Lock()
 		w.isEvicted = true
-		c.replaceBase(w, nil)
+		c.replaceLayers(w, 0, len(w.stack))
 		w.mutex.Unlock()
 	}
 }
@@ -188,11 +190,10 @@ func (c *layerCache) retireSegment(path string) {
 	c.mutex.Lock()
 	workspaces := c.workspaces.Values()
 	c.mutex.Unlock()
-	isRetired := func(l *layer) bool { return l != nil && slices.Contains(l.segments, path) }
 	for _, w := range workspaces {
 		w.mutex.Lock()
-		if isRetired(w.base) || slices.ContainsFunc(w.deltas, isRetired) {
-			c.replaceBase(w, nil)
+		if index := slices.IndexFunc(w.stack, func(l *layer) bool { return slices.Contains(l.segments, path) }); index >= 0 {
+			c.replaceLayers(w, index, len(w.stack))
 		}
 		w.mutex.Unlock()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -22,17 +23,17 @@ func (b *Backend) createOverlay(spec snapshot.Spec, directory int) (int, error) 
 			return -1, err
 		}
 		defer b.background.closeMount(lower)
-		return b.stackOverlay(spec, directory, []int{lower}, b.overlayOptions)
+		return b.stackOverlay(spec, directory, []int{lower}, b.isVolatile)
 	}
 	layers, err := b.layers.acquireLayers(spec.Base)
 	if err != nil {
 		return -1, err
 	}
 	defer b.layers.release(layers...)
-	return b.stackOnLayers(spec, directory, layers, b.overlayOptions)
+	return b.stackOnLayers(spec, directory, layers, b.isVolatile)
 }
 
-func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*layer, extraOptions []string) (int, error) {
+func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*layer, isVolatile bool) (int, error) {
 	fileOwner := owner{spec.UID, spec.GID}
 	lowers := make([]int, len(layers))
 	for index, l := range layers {
@@ -49,7 +50,7 @@ func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*lay
 		}
 		lowers[index] = lower
 	}
-	return b.stackOverlay(spec, directory, lowers, extraOptions)
+	return b.stackOverlay(spec, directory, lowers, isVolatile)
 }
 
 // mapOwner makes a mount that was never attached show the files of user and group 0 as fileOwner's.
@@ -70,7 +71,8 @@ func (b *Backend) mapOwner(mount int, fileOwner owner) (err error) {
 	return os.NewSyscallError("map the owner of a layer", unix.MountSetattr(mount, "", unix.AT_EMPTY_PATH, &attributes))
 }
 
-func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, extraOptions []string) (int, error) {
+// stackOverlay takes the mounts of the lower layers, lowest first.
+func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, isVolatile bool) (int, error) {
 	directoryPath := snapshot.GetDescriptorPath(directory)
 	var lowerPaths []string
 	options, attributes := []string{"source=" + b.getSource(spec.ID), "xino=on"}, safeAttributes
@@ -79,9 +81,11 @@ func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, 
 		lowerPaths, attributes = append(lowerPaths, directoryPath+"/upper"), attributes|unix.MOUNT_ATTR_RDONLY
 	} else {
 		options = append(options, "upperdir="+directoryPath+"/upper", "workdir="+directoryPath+"/work", "redirect_dir=on", "metacopy=on", "index=off")
-		options = append(options, extraOptions...)
+		if isVolatile {
+			options = append(options, "volatile")
+		}
 	}
-	for index, lower := range lowers {
+	for index, lower := range slices.Backward(lowers) {
 		if b.layers.usesLoopDevices {
 			// Older kernels need the layer in this namespace, but only until the overlay has its own reference.
 			path := filepath.Join(b.state.GetPath(spec.ID), fmt.Sprint("lower", index))

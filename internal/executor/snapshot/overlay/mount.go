@@ -301,13 +301,13 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		return err
 	}
 	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
-	if err := m.scanner.Check(ctx, check); err != nil {
+	if err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check); err != nil {
 		return err
 	}
 	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
 		return err
 	}
-	err := m.scanner.Check(ctx, check)
+	err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check) // Nothing can change now.
 	if err == nil && publishSuccessor != nil {
 		err = publishSuccessor()
 	}

@@ -38,7 +38,7 @@ func (b *Backend) probe() error {
 		return err
 	}
 	defer b.layers.release(image)
-	overlay, err := b.stackOnLayers(spec, directory, []*layer{image}, []string{"volatile"})
+	overlay, err := b.stackOnLayers(spec, directory, []*layer{image}, true)
 	if err != nil {
 		return err
 	}

@@ -256,7 +256,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	if err := m.checkUnused(ctx); err != nil {
 		return err
 	}
-	if err := m.scanner.Check(ctx, check); err != nil {
+	if err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check); err != nil {
 		return err
 	}
 	hiddenName := getHiddenName(m.id)
@@ -265,7 +265,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	}
 	err := snapshot.RetryWhileBusy(ctx, func() error { return usage.Check(m.root, filepath.Join(filepath.Dir(m.target.Path), hiddenName)) })
 	if err == nil {
-		err = m.scanner.Check(ctx, check)
+		err = m.scanner.Check(ctx, snapshot.CaptureOptions{}, check)
 	}
 	if err == nil && publishSuccessor != nil {
 		err = publishSuccessor()
