@@ -150,7 +150,8 @@ func (n *Network) announce(ctx context.Context, group *sync.WaitGroup) int {
 		request := &pb.AnnounceRequest{Full: tracker.accepted == nil, Holdings: listChanges(tracker.accepted, held), Transfers: transfers[tracker]}
 		age := time.Since(tracker.sentTime)
 		due := age >= announceInterval/2 && (tracker.down || len(request.Transfers) > 0) || age >= heartbeatInterval && len(held) > 0
-		changed := len(request.Holdings) > 0 || tracker.hasTransfers && len(request.Transfers) == 0
+		// The first request removes what an earlier process announced.
+		changed := tracker.sentTime.IsZero() || len(request.Holdings) > 0 || tracker.hasTransfers && len(request.Transfers) == 0
 		if tracker.announcing || !due && (!changed || tracker.down) {
 			continue
 		}

@@ -80,7 +80,8 @@ func (d *Download) ReadManifest(ctx context.Context, fromGeneration, generation 
 		if err == nil || ctx.Err() != nil {
 			return err == nil
 		}
-		if failed := reportFailure(source, err); failed != "" && t.dropSource(source) {
+		// A peer that lacks only the older manifest of a difference can still have the chunks.
+		if failed := reportFailure(source, err); (failed != "" || fromGeneration == 0) && t.dropSource(source) {
 			t.findSource(ctx, failed)
 		}
 	}
