@@ -40,7 +40,18 @@ func (s *service) loadMounts() error {
 		}
 		isStored[stored.ID] = true
 	}
-	if err := s.backend.RemoveUnrecovered(func(mountID id.Mount) bool { return isStored[mountID] }); err != nil {
+	hasEnded, err := s.store.LoadTombstones()
+	if err != nil {
+		return err
+	}
+	var discardErr error
+	err = s.backend.RemoveUnrecovered(func(mountID id.Mount) bool {
+		if hasEnded[mountID] {
+			discardErr = errors.Join(discardErr, s.backend.Discard(mountID, ""))
+		}
+		return isStored[mountID] || hasEnded[mountID]
+	})
+	if err = errors.Join(err, discardErr); err != nil {
 		slog.Error("cannot remove the snapshots that have no record", "error", err)
 	}
 	return nil

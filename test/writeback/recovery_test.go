@@ -56,6 +56,24 @@ func TestMountsSurviveRestarts(t *testing.T) {
 	})
 }
 
+func TestPowerLossDoesNotReviveAnUnmountedSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Overlay})
+	executor, backup := cluster.Executors[0], cluster.NewPath()
+	r := newWorkspace(t, cluster, "").mount(0, "echo 1 > a")
+	r.commit(plain)
+	private, err := filepath.Glob(filepath.Join(executor.DataDirectory, "mounts", "*", "mounts", r.ID))
+	require.NoError(t, err)
+	require.Len(t, private, 1)
+	testcluster.RunTool(t, "cp", "-a", private[0], backup)
+	r.unmount()
+	executor.Kill()
+	// The backend does not sync its removal, so a power loss can undo it.
+	require.NoError(t, os.Rename(backup, private[0]))
+	executor.Restart()
+	require.NoDirExists(t, private[0])
+}
+
 func TestPendingCommitHasOneResult(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})

@@ -35,6 +35,8 @@ const (
 	versionKey  = "v"
 	clusterKey  = "c"
 	mountPrefix = 'm'
+	// The key of a tombstone continues with its time and its mount's ID.
+	tombstonePrefix = 't'
 
 	tagRecord      = 'a'
 	tagCommitState = 'c'
@@ -68,6 +70,7 @@ type Store struct {
 	// The numbers of Deferred writes that are complete, and that are also durable.
 	deferredCount, syncedCount uint64
 	timerPending               bool
+	prunedTime                 time.Time
 }
 
 // Mount is the stored state of one mount, without file contents and keyed responses.
@@ -200,9 +203,12 @@ func (s *Store) Add(mountID id.Mount, record *pb.LocalMount) error {
 	return s.write(Synced, func(batch *pebble.Batch) error { return setMessage(batch, makeKey(mountID, tagRecord, ""), record) })
 }
 
-// Delete durably removes everything that is stored about a mount.
+// Delete durably replaces everything that is stored about a mount with a tombstone.
 func (s *Store) Delete(mountID id.Mount) error {
 	return s.write(Synced, func(batch *pebble.Batch) error {
+		if err := s.addTombstone(batch, mountID, time.Now()); err != nil {
+			return err
+		}
 		// Point deletions, because thousands of range tombstones would slow every read of the memtable.
 		iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: makeKey(mountID, 0, ""), UpperBound: makeKey(mountID, 0xff, "")})
 		if err != nil {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,6 +89,21 @@ func TestWriteToFullDiskWaitsForSpace(t *testing.T) {
 	require.NoError(t, store.Add(id.New[id.Mount](), &pb.LocalMount{Generation: 3}))
 	require.LessOrEqual(t, disk.remainingPolls.Load(), int64(0))
 	require.Len(t, loadAfterPowerLoss(t, memory), 1)
+}
+
+func TestTombstonesAreDurableAndPruned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		filesystem := vfs.NewCrashableMem()
+		store := openStore(t, filesystem, "state")
+		old, recent, last := id.Mount{1}, id.Mount{2}, id.Mount{3}
+		for _, mountID := range []id.Mount{old, recent, last} {
+			time.Sleep(tombstoneLifetime * 2 / 3)
+			require.NoError(t, store.Delete(mountID))
+		}
+		tombstones, err := openStore(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), "state").LoadTombstones()
+		require.NoError(t, err)
+		require.Equal(t, map[id.Mount]bool{recent: true, last: true}, tombstones)
+	})
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
