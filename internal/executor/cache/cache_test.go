@@ -317,3 +317,16 @@ func FuzzLoad(f *testing.F) {
 		pinVersion(t, c, workspaceID, id.Mount{}, version{}.replaceFiles(0, 2, 100))
 	})
 }
+
+func TestBackgroundEvictionKeepsRoomButSparesRecentWorkspaces(t *testing.T) {
+	c, v := openCache(t, t.TempDir(), 10<<20), version{}.replaceFiles(0, 32, 100_000)
+	for index := range 3 {
+		pin, _ := pinVersion(t, c, id.Workspace{1, byte(index)}, id.Mount{}, v)
+		pin.Release()
+	}
+	c.maintain(time.Now())
+	require.Len(t, c.ListWorkspaces(), 3)
+	c.maintain(time.Now().Add(2 * minEvictionAge))
+	require.Len(t, c.ListWorkspaces(), 2)
+	require.False(t, c.HasWorkspace(id.Workspace{1, 0}))
+}

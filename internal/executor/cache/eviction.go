@@ -4,9 +4,15 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 )
+
+const minEvictionAge = time.Minute
+
+// anyTime is later than every use, also one recorded before the clock stepped back.
+var anyTime = time.Unix(1<<40, 0)
 
 // getCapacity is the limit less the headroom for manifests and logs, which grow without a reservation.
 func (c *Cache) getCapacity() int64 { return c.config.SizeLimit - min(c.config.SizeLimit/32, 256<<20) }
@@ -35,7 +41,7 @@ func (c *Cache) tryReserve(byteCount int64) bool {
 func (c *Cache) reserve(byteCount int64) error {
 	for !c.tryReserve(byteCount) {
 		excess := c.getExcess(byteCount)
-		if unused := c.getUnusedBytes(); unused < excess || excess > 0 && !c.evictOldest() {
+		if unused := c.getUnusedBytes(); unused < excess || excess > 0 && !c.evictOldest(anyTime) {
 			return apierror.New(apierror.NoSpace, "the cache needs %d more bytes, but its limit of %d bytes leaves %d beside what mounts use: unmount something or raise --cache-size",
 				byteCount, c.config.SizeLimit, max(0, byteCount-excess+unused))
 		}
@@ -45,9 +51,18 @@ func (c *Cache) reserve(byteCount int64) error {
 
 // Evict frees at least byteCount bytes if it can, for when the disk fills before the
 // limit is reached. It reports whether it evicted anything.
-func (c *Cache) Evict(byteCount int64) bool {
+func (c *Cache) Evict(byteCount int64) bool { return c.evictBytes(byteCount, anyTime) }
+
+// evictInBackground keeps room for the next cold mounts, because deleting a segment takes about as
+// long as fetching it. For that room it evicts nothing that was used recently.
+func (c *Cache) evictInBackground(now time.Time) {
+	c.Evict(c.getExcess(0))
+	c.evictBytes(c.getExcess(min(c.config.SizeLimit/16, 8<<30)), now.Add(-minEvictionAge))
+}
+
+func (c *Cache) evictBytes(byteCount int64, usedBy time.Time) bool {
 	target, evicted := c.used.Load()-byteCount, false
-	for c.used.Load() > target && c.evictOldest() {
+	for c.used.Load() > target && c.evictOldest(usedBy) {
 		evicted = true
 	}
 	return evicted
@@ -72,13 +87,13 @@ func (c *Cache) listSlots() []*slot {
 	return slices.SortedFunc(maps.Values(c.slots), func(a, b *slot) int { return b.usedTime.Compare(a.usedTime) })
 }
 
-// evictOldest evicts the least recently used workspace that has no references, and
-// reports whether there was one. Concurrent calls may share one eviction.
-func (c *Cache) evictOldest() bool {
+// evictOldest evicts the least recently used workspace that has no references and no use after usedBy,
+// and reports whether there was one. Concurrent calls may share one eviction.
+func (c *Cache) evictOldest(usedBy time.Time) bool {
 	var oldest *slot
 	c.mutex.Lock()
 	for _, s := range c.slots {
-		if s.referenceCount == 0 && (oldest == nil || s.usedTime.Before(oldest.usedTime)) {
+		if s.referenceCount == 0 && !s.usedTime.After(usedBy) && (oldest == nil || s.usedTime.Before(oldest.usedTime)) {
 			oldest = s
 		}
 	}

@@ -58,7 +58,7 @@ func (c *Cache) Run(ctx context.Context) {
 
 // maintain does one round of background work, and reports whether the cache is idle.
 func (c *Cache) maintain(now time.Time) bool {
-	c.Evict(c.getExcess(0))
+	c.evictInBackground(now)
 	slots := c.listSlots()
 	c.mutex.Lock()
 	idle := len(slots) == 0 || now.Sub(slots[0].usedTime) > idleTimeout
