@@ -105,7 +105,7 @@ func TestRetainedHistoryDoesNotSlowAColdMount(t *testing.T) {
 		collectAll(c.Cluster)
 		packCount, _, headFrameBytes := c.measurePacks()
 		require.LessOrEqual(t, packCount, 12)
-		require.Less(t, headFrameBytes, 1.2*freshBytes+1<<20)
+		require.Less(t, headFrameBytes, 1.1*freshBytes+1<<20)
 	}
 	require.Zero(t, c.CountRecords()["i"])
 	requireContent(c.Cluster, c.workspaceID.Bytes(), 0, c.texts...)
@@ -113,6 +113,7 @@ func TestRetainedHistoryDoesNotSlowAColdMount(t *testing.T) {
 }
 
 func TestSmallPacksMergeGeometrically(t *testing.T) {
+	t.Parallel()
 	c := statetest.New(t)
 	workspaceID := id.Workspace(c.Create("w"))
 	counter := &uploadCounter{Cluster: c}

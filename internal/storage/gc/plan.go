@@ -16,7 +16,7 @@ const (
 	minLiveFraction = 0.85
 	// A cold mount also reads the other chunks of each frame that it needs. When that waste exceeds
 	// maxReadWaste of the head, plus minReadWasteBytes, packs are rewritten until half of it is left.
-	maxReadWaste      = 0.2
+	maxReadWaste      = 0.1
 	minReadWasteBytes = 1 << 20
 	// smallPackBytes is the size below which packs are merged. Two small ones always fit in one pack.
 	smallPackBytes = pack.MaxSize / 4

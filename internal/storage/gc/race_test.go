@@ -186,6 +186,7 @@ func TestForkSurvivesTheDeletionOfItsParent(t *testing.T) {
 }
 
 func TestForkSurvivesCollectionBetweenItsSteps(t *testing.T) {
+	t.Parallel()
 	for collectedStep := range 6 {
 		c := statetest.New(t)
 		c.Configure(time.Second, 24*time.Hour)

@@ -392,6 +392,7 @@ func (m *model) checkNothingLeaks() {
 }
 
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
+	t.Parallel()
 	outcomes := map[string]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
