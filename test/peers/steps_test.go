@@ -139,7 +139,9 @@ func measureSteps(b *testing.B, s system, edits *editor, source string, newPath 
 func measureReads(b *testing.B, s snapwsSystem, edits *editor, source string) {
 	var lazy, plain, first, second []float64
 	search := func(directory string) float64 {
-		return timeStep(b, func() error { return runCommands(b.Context(), directory, []string{"rg", "-uu", "--text", "--files-without-match", "a string that no file has", "."}) })
+		return timeStep(b, func() error {
+			return runCommands(b.Context(), directory, []string{"rg", "-uu", "--text", "--files-without-match", "a string that no file has", "."})
+		})
 	}
 	for range *repeatCount {
 		require.NoError(b, s.dropCache(readerSite))
