@@ -128,7 +128,7 @@ func TestMountSurvivesTheDaemon(t *testing.T) {
 }
 
 func TestKillDuringReplacement(t *testing.T) {
-	forEachVariant(t, []string{variantOverlay, variantLoop, variantCopy}, func(outer *fixture) {
+	forEachVariant(t, allVariants, func(outer *fixture) {
 		for seed := range uint64(*seedCount) {
 			f := newFixture(outer.TB, outer.variant)
 			base, kill := startDaemon(f, 10_000)
@@ -157,12 +157,14 @@ func TestUnrecoveredMountsKeepTheirChanges(t *testing.T) {
 		changed, unchanged := f.mount(base), f.mount(base)
 		f.runScript(changed.Target, "echo 2 >file")
 		f.stop()
-		f.detachAll()
-		require.NoError(f, os.RemoveAll(unchanged.Target))
+		if f.variant == variantCopy { // Without its base, a copy counts as changed for as long as it exists.
+			require.NoError(f, os.RemoveAll(unchanged.Target))
+		}
 		f.open()
 		require.NoError(f, f.backend.RemoveUnrecovered(func(id.Mount) bool { return false }))
 		_, err := f.backend.Recover(f.Context(), unchanged.Spec)
 		require.ErrorIs(f, err, fs.ErrNotExist)
+		require.NoDirExists(f, unchanged.Target)
 		f.requireChanges(f.recover(changed.Spec), "~file")
 
 		f.stop()

@@ -79,17 +79,21 @@ type Backend struct {
 	mountsPath string
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
 	safeMounts int
-	isVolatile bool
 	layers     *layerCache
 	background background
-	// inheritedDevices has the device number of each overlay that was mounted at Open.
-	inheritedDevices map[id.Mount]uint64
+	// inherited has the overlays that were mounted at Open.
+	inherited map[id.Mount]kernelMount
 
 	namespaceMutex sync.Mutex
 	namespaces     *simplelru.LRU[owner, *os.File]
 
 	closing chan struct{}
 	evictor sync.WaitGroup
+}
+
+type kernelMount struct {
+	path   string
+	device uint64
 }
 
 // Open opens the backend and completes or undoes what a crash interrupted. directory has no symbolic links.
@@ -160,13 +164,13 @@ func (b *Backend) settle() error {
 			err = errors.Join(err, b.state.Remove(stored.Replaces))
 		}
 	}
-	b.inheritedDevices = map[id.Mount]uint64{}
-	for _, entry := range table {
+	b.inherited = map[id.Mount]kernelMount{}
+	for _, entry := range slices.Backward(table) { // A mount precedes its bind mounts.
 		if mountID, parseErr := id.Parse[id.Mount](filepath.Base(entry.Source)); parseErr == nil && entry.Source == b.getSource(mountID) && entry.FSType == "overlay" {
-			b.inheritedDevices[mountID] = unix.Mkdev(uint32(entry.Major), uint32(entry.Minor))
+			b.inherited[mountID] = kernelMount{entry.Mountpoint, unix.Mkdev(uint32(entry.Major), uint32(entry.Minor))}
 			// A source that was cut may be another executor's.
 			if !b.hasState(mountID) && (len(b.mountsPath) <= 220 || slices.Contains(b.state.InheritedIDs, mountID)) {
-				detachDevice(entry.Mountpoint, b.inheritedDevices[mountID])
+				detachDevice(entry.Mountpoint, b.inherited[mountID].device)
 			}
 		}
 	}
@@ -274,11 +278,11 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 			continue
 		}
 		upper := filepath.Join(b.state.GetPath(mountID), "upper")
-		_, isMounted := b.inheritedDevices[mountID]
-		if entries, _ := os.ReadDir(upper); b.hasState(mountID) && (len(entries) > 0 || isMounted) {
-			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "upper_directory", upper)
+		inherited, isMounted := b.inherited[mountID]
+		if entries, _ := os.ReadDir(upper); len(entries) > 0 || isMounted && checkUnused(inherited.path, inherited.device) != nil {
+			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "path", inherited.path, "upper_directory", upper)
 		} else {
-			errs = append(errs, b.state.Remove(mountID))
+			errs = append(errs, b.Discard(mountID, inherited.path))
 		}
 	}
 	return errors.Join(errs...)
@@ -286,8 +290,8 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 
 // Discard implements snapshot.Backend.
 func (b *Backend) Discard(mountID id.Mount, path string) error {
-	if device, ok := b.inheritedDevices[mountID]; ok {
-		detachDevice(path, device)
+	if inherited, ok := b.inherited[mountID]; ok {
+		detachDevice(path, inherited.device)
 	}
 	if stored, _ := b.readRecord(mountID); stored.IsTargetCreated {
 		if target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false); err == nil {

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +10,56 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/executor/snapshot/lazyfs"
+	"github.com/quillfern/snapws/internal/manifest"
 )
+
+// createOverlayWithChanges is createOverlay for a new upper directory, which receives spec.Changes.
+func (b *Backend) createOverlayWithChanges(ctx context.Context, spec snapshot.Spec, directory int) (int, error) {
+	if len(spec.Changes) == 0 {
+		return b.createOverlay(spec, directory)
+	}
+	create := b.createOverlay
+	if spec.Lazy {
+		create = b.createMetadataOverlay
+	}
+	overlay, err := create(spec, directory)
+	if err != nil {
+		return -1, err
+	}
+	if err = snapshot.WriteChanges(ctx, overlay, spec); err == nil {
+		// The changes may have been on disk in the replaced mount, so they must be in this one.
+		err = os.NewSyscallError("syncfs", unix.Syncfs(directory))
+	}
+	if err != nil {
+		b.background.closeMount(overlay)
+		return -1, err
+	} else if !spec.Lazy {
+		return overlay, nil
+	}
+	unix.Close(overlay)
+	return b.createOverlay(spec, directory)
+}
+
+// createMetadataOverlay returns an overlay on an image of the base whose file data cannot be read. Writing
+// changes reads none, and through this process's own FUSE server it could hang (see lazyfs.RunWithoutDevices).
+func (b *Backend) createMetadataOverlay(spec snapshot.Spec, directory int) (int, error) {
+	emptySegment := filepath.Join(b.state.GetPath(spec.ID), "empty")
+	if err := os.WriteFile(emptySegment, make([]byte, erofs.BlockSize), 0o600); err != nil {
+		return -1, err
+	}
+	entries, _ := snapshot.NewLayer(manifest.Tree{}, spec.Base.Tree())
+	image, err := b.layers.createLayer(entries, spec.Base.Tree(), func(chunk.Hash) (string, int64, bool) { return emptySegment, erofs.BlockSize, true })
+	if err != nil {
+		return -1, err
+	}
+	defer b.layers.release(image)
+	spec.Lazy = false
+	return b.stackOnLayers(spec, directory, []*layer{image})
+}
 
 // createOverlay returns a detached overlay of the private directory of spec on its base.
 func (b *Backend) createOverlay(spec snapshot.Spec, directory int) (int, error) {
@@ -23,17 +71,17 @@ func (b *Backend) createOverlay(spec snapshot.Spec, directory int) (int, error) 
 			return -1, err
 		}
 		defer b.background.closeMount(lower)
-		return b.stackOverlay(spec, directory, []int{lower}, b.isVolatile)
+		return b.stackOverlay(spec, directory, []int{lower})
 	}
 	layers, err := b.layers.acquireLayers(spec.Base)
 	if err != nil {
 		return -1, err
 	}
 	defer b.layers.release(layers...)
-	return b.stackOnLayers(spec, directory, layers, b.isVolatile)
+	return b.stackOnLayers(spec, directory, layers)
 }
 
-func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*layer, isVolatile bool) (int, error) {
+func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*layer, extraOptions ...string) (int, error) {
 	fileOwner := owner{spec.UID, spec.GID}
 	lowers := make([]int, len(layers))
 	for index, l := range layers {
@@ -50,7 +98,7 @@ func (b *Backend) stackOnLayers(spec snapshot.Spec, directory int, layers []*lay
 		}
 		lowers[index] = lower
 	}
-	return b.stackOverlay(spec, directory, lowers, isVolatile)
+	return b.stackOverlay(spec, directory, lowers, extraOptions...)
 }
 
 // mapOwner makes a mount that was never attached show the files of user and group 0 as fileOwner's.
@@ -72,7 +120,7 @@ func (b *Backend) mapOwner(mount int, fileOwner owner) (err error) {
 }
 
 // stackOverlay takes the mounts of the lower layers, lowest first.
-func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, isVolatile bool) (int, error) {
+func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, extraOptions ...string) (int, error) {
 	directoryPath := snapshot.GetDescriptorPath(directory)
 	var lowerPaths []string
 	options, attributes := []string{"source=" + b.getSource(spec.ID), "xino=on"}, safeAttributes
@@ -81,9 +129,7 @@ func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, 
 		lowerPaths, attributes = append(lowerPaths, directoryPath+"/upper"), attributes|unix.MOUNT_ATTR_RDONLY
 	} else {
 		options = append(options, "upperdir="+directoryPath+"/upper", "workdir="+directoryPath+"/work", "redirect_dir=on", "metacopy=on", "index=off")
-		if isVolatile {
-			options = append(options, "volatile")
-		}
+		options = append(options, extraOptions...)
 	}
 	for index, lower := range slices.Backward(lowers) {
 		if b.layers.usesLoopDevices {

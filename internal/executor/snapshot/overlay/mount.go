@@ -5,17 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
 	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
 )
 
 // moveMountBeneath is MOVE_MOUNT_BENEATH, which Linux has since 6.5.
@@ -56,13 +52,13 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	if err := m.openUpper(spec.Base); err != nil {
 		return err
 	}
-	overlay, err := m.backend.createOverlay(spec, directory)
+	overlay, err := m.backend.createOverlayWithChanges(ctx, spec, directory)
 	if err != nil {
 		return err
 	}
-	if err = m.writeChanges(ctx, spec, overlay, directory); err == nil && replaced != nil {
+	if replaced != nil {
 		err = replaced.end(ctx, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
-	} else if err == nil {
+	} else {
 		m.record.IsPending = false
 		err = m.attach(spec.Caller, overlay, directory)
 	}
@@ -84,17 +80,6 @@ func (m *mount) openUpper(base snapshot.Base) (err error) {
 	}
 	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.upper, Base: base, IsUpper: true})
 	return err
-}
-
-func (m *mount) writeChanges(ctx context.Context, spec snapshot.Spec, overlay, directory int) error {
-	if len(spec.Changes) == 0 {
-		return nil
-	}
-	if err := snapshot.WriteChanges(ctx, overlay, spec); err != nil {
-		return err
-	}
-	// The changes may have been on disk in the replaced mount, so they must be in this one.
-	return os.NewSyscallError("syncfs", unix.Syncfs(directory))
 }
 
 // attach claims the target, stores the record and publishes the overlay.
@@ -174,8 +159,8 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 		return err
 	}
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)
-	inheritedDevice, isAttached := m.backend.inheritedDevices[m.id]
-	if isAttached = isAttached && err == nil && device == inheritedDevice; isAttached {
+	inherited, isAttached := m.backend.inherited[m.id]
+	if isAttached = isAttached && err == nil && device == inherited.device; isAttached {
 		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth {
 			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: copy what you need out of the mount, then discard it")
 		}
@@ -279,128 +264,4 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
-}
-
-// Unmount implements snapshot.Mount.
-func (m *mount) Unmount(ctx context.Context, check func(*snapshot.Capture) error) error {
-	return m.end(ctx, check, nil)
-}
-
-// end removes the mount. publishSuccessor, if not nil, takes it off the target.
-func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if publishSuccessor != nil {
-		if err := m.checkPublished(); err != nil {
-			return err
-		}
-	} else if err := m.checkUpper(); err != nil && (check != nil || m.target == nil) {
-		return err
-	}
-	if err := snapshot.RetryWhileBusy(ctx, m.checkUnused); err != nil {
-		return err
-	}
-	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
-	if err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check); err != nil {
-		return err
-	}
-	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
-		return err
-	}
-	err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check) // Nothing can change now.
-	if err == nil && publishSuccessor != nil {
-		err = publishSuccessor()
-	}
-	if err != nil {
-		return errors.Join(err, m.thaw())
-	}
-	if publishSuccessor == nil {
-		detachDevice(m.target.Path, m.device)
-		if m.record.IsTargetCreated {
-			m.target.RemoveDirectory()
-		}
-	}
-	m.close()
-	if err := m.backend.state.Remove(m.id); err != nil {
-		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)
-	}
-	return nil
-}
-
-// checkUnused returns busy while a process or sandbox uses the mount at the target.
-func (m *mount) checkUnused() error {
-	root, ok := openDevice(m.target.Path, m.device)
-	if !ok {
-		return nil // Another program unmounted it. Freezing still finds any writer.
-	}
-	err := usage.Check(root, m.target.Path)
-	unix.Close(root)
-	// MNT_EXPIRE makes umount(2)'s test for users, but only marks an unused mount. Closing root cleared any earlier mark.
-	if err == nil && errors.Is(unix.Unmount(snapshot.GetDescriptorPath(m.target.Parent)+"/"+m.target.Name, unix.MNT_EXPIRE|unix.UMOUNT_NOFOLLOW), unix.EBUSY) {
-		return apierror.New(apierror.Busy, "%q is in use: a process has a file open or its working directory there, or a file system is mounted inside", m.target.Path)
-	}
-	return err
-}
-
-// freeze makes the overlay read-only in every namespace, or returns busy if a file is open for writing.
-//
-// The kernel first refuses new writers, and then syncs the whole upper file system, which can
-// take seconds. So the remount runs in the background, and freeze returns once writes are refused.
-func (m *mount) freeze() error {
-	if m.isReadOnly {
-		return nil
-	}
-	var err error
-	pin, remounted := m.pin, make(chan struct{})
-	m.remounted = remounted
-	m.backend.background.teardowns.Go(func() error {
-		defer close(remounted)
-		err = reconfigure(pin, "ro")
-		return nil
-	})
-	invalidName := strings.Repeat("x", manifest.MaxNameBytes+1)
-	for delay := 50 * time.Microsecond; ; delay = min(2*delay, 5*time.Millisecond) {
-		select {
-		case <-remounted:
-			if errors.Is(err, unix.EBUSY) {
-				return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
-			}
-			return err
-		case <-time.After(delay):
-			if errors.Is(unix.Unlinkat(pin, invalidName, 0), unix.EROFS) {
-				return nil
-			}
-		}
-	}
-}
-
-func (m *mount) thaw() error {
-	if m.isReadOnly {
-		return nil
-	}
-	if m.remounted != nil {
-		<-m.remounted
-	}
-	return reconfigure(m.pin, "rw")
-}
-
-func (m *mount) releasePin() {
-	if pin, remounted := m.pin, m.remounted; pin >= 0 {
-		m.backend.background.teardowns.Go(func() error {
-			if remounted != nil {
-				<-remounted
-			}
-			return unix.Close(pin)
-		})
-	}
-	m.pin, m.remounted = -1, nil
-}
-
-func (m *mount) close() {
-	m.releasePin()
-	if m.upper >= 0 {
-		unix.Close(m.upper)
-	}
-	m.target.Close()
-	m.target = nil
 }

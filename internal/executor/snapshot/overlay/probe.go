@@ -38,7 +38,7 @@ func (b *Backend) probe() error {
 		return err
 	}
 	defer b.layers.release(image)
-	overlay, err := b.stackOnLayers(spec, directory, []*layer{image}, true)
+	overlay, err := b.stackOnLayers(spec, directory, []*layer{image}, "volatile") // Its end must not wait for a sync.
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,13 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	if err := m.backend.writeRecord(m.id, m.record); err != nil {
 		return err
 	}
-	return replaced.end(ctx, spec.CheckReplaced, func() error { return m.rename(getScratchName(m.id), m.target.Name, unix.RENAME_NOREPLACE) })
+	return replaced.end(ctx, spec.CheckReplaced, func() error {
+		err := m.rename(getScratchName(m.id), m.target.Name, unix.RENAME_NOREPLACE)
+		if err == nil {
+			_ = unix.Syncfs(m.root) // The rename cannot be undone now, and should be on disk before the old copy is deleted.
+		}
+		return err
+	})
 }
 
 // claimTarget checks the target, and leaves it as it was.
