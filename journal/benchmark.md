@@ -1,0 +1,24 @@
+# The benchmark's design
+
+The problem: measure the overhead per run at 111 runs a second on 15,000 workspaces and 1,000 executors, possibly on
+separate machines, and still check every answer. A generator that is slow, or that waits for the system, hides the tail
+that it should show.
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Load model | closed loop with N workers; open loop | Open loop, timed from the scheduled arrival. A closed loop sends nothing during a stall, so a 10 s outage would count as N slow runs instead of 1,110. |
+| Workspace content | keep each tree's listing; derive it | Derive it. 15,000 workspaces of 20,000 files are 300 million entries. File `i` is a function of the seed and `i`, so a run names its files without any state. |
+| File sizes | sample a log-normal; take its quantiles | Quantiles. The total is within 1% of the request for every seed, so two seeds give comparable trees. |
+| When to check | during the run; afterwards | Afterwards. A run stores one 64-bit digest of what it read. The model needs the order of all commits, which no single shard knows while it plays. |
+| File digest | a cryptographic hash; CRC-32C with size and mode | CRC-32C. It costs little inside the timed read, and the model can extend it by an append without the earlier bytes. Nothing here is adversarial. Exact comparison, with SHA-256 and modification times, is the job of the end-to-end tests. |
+| The model's edits | record each change; replay the plan | Replay. One function applies a run's writes to a mount or to the model, so the model does not trust what the mount showed. A unit test checks that both agree on a plain directory. |
+| Time of a plain read | read twice and subtract; calibrate | Calibrate a cost per file and per byte on plain directories, keeping the fastest of five passes. A second pass in the mount would include the overlay's own cost and hide it. |
+| Large writes | a ring of names; unique names | Unique names, each deleting the artifact of a run that is scheduled to have finished. With 1,500 runs open, about 75 hold a large write, so a ring would conflict constantly; without deletion the busiest workspace would grow by 14 MB a second. |
+| `locate` across machines | every shard asks about every run; a fixed assignment | A fixed assignment of each workspace to as few shards as its load needs. Asking multiplies the tracker's load by the number of shards, and two shards could still get different answers and play a run twice or never. So figures from several machines show what a scheduler with affinity gets, and only single-process figures measure `locate` itself. |
+
+These choices were reasoned, not raced against each other. Two figures were measured: the first text generator compressed 5.6x
+with zstd's fastest level, more than the 3.8x to 5.0x of source code, so its phrase table was doubled and its phrases shortened;
+and a test holds the trace to its shape, including about 1,500 runs open on the busiest workspace.
+
+A rerun skips the run's idle time. A real agent would work again and meet the same chance of a conflict, so reruns
+per 1,000 runs is a lower bound, and is reported beside the latency.
