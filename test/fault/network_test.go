@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,11 @@ type network struct {
 	dropCounts  map[*testcluster.Node]int
 	isClosed    bool
 	relays      sync.WaitGroup
+
+	// owners maps the targets of the nodes' file descriptors, as of scanTime, to the nodes.
+	scanMutex sync.Mutex
+	scanTime  time.Time
+	owners    map[string]*testcluster.Node
 }
 
 // newNetwork must be called before the cluster's nodes start.
@@ -152,22 +158,35 @@ func (n *network) relayConnection(front net.Conn, server *testcluster.Node, back
 }
 
 // findSource returns the node whose process holds the other end of connection, or nil.
+// One scan serves all connections that wait for it, because a failover opens hundreds at once.
 func (n *network) findSource(connection net.Conn) *testcluster.Node {
+	acceptTime := time.Now()
 	socket, err := netlink.SocketGet(connection.RemoteAddr(), connection.LocalAddr())
 	if err != nil {
 		return nil
 	}
+	n.scanMutex.Lock()
+	defer n.scanMutex.Unlock()
+	target := fmt.Sprintf("socket:[%d]", socket.INode)
+	if n.owners[target] == nil && n.scanTime.Before(acceptTime) {
+		n.scanDescriptors()
+	}
+	return n.owners[target]
+}
+
+func (n *network) scanDescriptors() {
 	n.mutex.Lock()
 	nodes := n.nodes
 	n.mutex.Unlock()
+	n.scanTime, n.owners = time.Now(), map[string]*testcluster.Node{}
 	for _, node := range nodes {
 		// A node that has exited holds no socket.
 		pid, _ := pidfile.GetHolder(node.PIDFile)
 		if process, err := procfs.NewProc(pid); err == nil {
-			if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", socket.INode)) {
-				return node
+			targets, _ := process.FileDescriptorTargets()
+			for _, target := range targets {
+				n.owners[target] = node
 			}
 		}
 	}
-	return nil
 }
