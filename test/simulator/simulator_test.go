@@ -71,6 +71,18 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
+func TestOtherClusterSizes(t *testing.T) {
+	for _, nodeCount := range []int{1, 2, 4, 9} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			t.Parallel()
+			runner := newTestRunner(t)
+			for number := range uint64(*scheduleCount / 10) {
+				require.NoError(t, runner.RunSchedule(*firstSeed+number, nodeCount))
+			}
+		})
+	}
+}
+
 func TestScheduleIsDeterministic(t *testing.T) {
 	for seed := range uint64(10) {
 		var traces [2]bytes.Buffer

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -117,7 +118,8 @@ func TestLeaderWithAHungDiskHandsOver(t *testing.T) {
 	t.Parallel()
 	var blockedID atomic.Uint64
 	unblocked := make(chan struct{})
-	defer close(unblocked)
+	unblock := sync.OnceFunc(func() { close(unblocked) })
+	defer unblock()
 	c := newTestCluster(t, 3, injectFaults(func(nodeID uint64, operation errorfs.Op) error {
 		if nodeID == blockedID.Load() && isLogSync(operation) {
 			<-unblocked
@@ -129,6 +131,7 @@ func TestLeaderWithAHungDiskHandsOver(t *testing.T) {
 	c.propose(1)
 	c.waitUntil("another member leads", func() bool { return c.findLeader() != hung })
 	c.propose(1)
+	unblock()
 	c.checkState(c.members...)
 }
 
