@@ -39,5 +39,12 @@ were not measured apart:
 - Receives nothing: a resignation can overtake the leader's last append, which restarted the full timeout. Appends of a resigned term are now dropped.
 - Killed: the simulator delivered the closing of a connection before its last data, which TCP does not do. That was a fault of the test.
 
+On real processes (`BenchmarkFailover` in `test/fault`: five storage nodes, 111 runs a second), one run each while the machine's load
+average was 110 to 280. No call failed. The longest interval without an accepted commit was:
+
+| no fault | leader killed | leader paused | leader cut off | follower killed | rolling restart |
+| --- | --- | --- | --- | --- | --- |
+| 133 ms | 310 ms | 493 ms | 524 ms | 250 ms | 195 ms |
+
 With round trips of 40 to 80 ms, 2% loss, fsyncs of up to 500 ms, pauses of 200 ms on any node and of up to 1 s on followers,
 and a false hint every second, a simulated minute has no election (`TestNoSpuriousElections`).
