@@ -48,7 +48,7 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 	switch {
 	case err == nil && chunk.ComputeHash(data) == ref.Hash:
 		return data, nil
-	case err == nil || errors.Is(err, io.ErrUnexpectedEOF) || isReplacementError(errno):
+	case err == nil || errors.Is(err, io.ErrUnexpectedEOF) || c.scanner.isReplacementError(errno):
 		return nil, apierror.New(apierror.Busy, "%q changed while it was being saved: try again when its writer has finished", entry.Path)
 	default:
 		return nil, NewPathError("read", entry.Path, err)

@@ -80,7 +80,7 @@ func (w *walker) walkNode(parent int, name, path string, n, previous *node) erro
 		return err
 	case isErrno && errno == unix.EXDEV:
 		return apierror.New(apierror.Busy, "another file system is mounted at %q", path)
-	case isErrno && !isReplacementError(errno):
+	case isErrno && !w.isReplacementError(errno):
 		return NewPathError("read", path, errno)
 	case w.options.SinglePass && path != "":
 		*n = node{name: n.name, skipReason: "changed while it was read"}
@@ -91,7 +91,10 @@ func (w *walker) walkNode(parent int, name, path string, n, previous *node) erro
 }
 
 // isReplacementError reports whether a path that was just listed can fail so because it was removed or replaced.
-func isReplacementError(errno unix.Errno) bool {
+func (s *Scanner) isReplacementError(errno unix.Errno) bool {
+	if errno == unix.EACCES {
+		return s.IsUpper // The path became a whiteout, which is a device on a nodev mount.
+	}
 	return slices.Contains([]unix.Errno{unix.ENOENT, unix.ENOTDIR, unix.ELOOP, unix.EISDIR, unix.ENXIO, unix.EINVAL, unix.ESPIPE, unix.EAGAIN}, errno)
 }
 

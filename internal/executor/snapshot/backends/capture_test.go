@@ -95,6 +95,20 @@ func TestFilesOpenForWriting(t *testing.T) {
 	})
 }
 
+func TestChangeAfterCaptureIsBusy(t *testing.T) {
+	forEachVariant(t, allVariants, func(f *fixture) {
+		base := f.createBase("mkdir d; echo 1 >d/file")
+		for _, script := range []string{"rm d/file", "rm -r d", "rm -r d; touch d", ": >d/file", "rm d/file; mkfifo d/file", "rm d/file; mkdir d/file"} {
+			mount := f.mount(base)
+			f.runScript(mount.Target, "echo 2 >d/file")
+			capture := f.capture(mount)
+			f.runScript(mount.Target, script)
+			_, err := capture.ReadChunk(f.Context(), capture.Tree.Get("d/file"), 0, nil)
+			f.requireCode(err, apierror.Busy)
+		}
+	})
+}
+
 func TestSkippedPaths(t *testing.T) {
 	forEachVariant(t, allVariants, func(f *fixture) {
 		mount := f.mount(f.createBase("echo 1 >replaced; echo 2 >tracked.log"))
