@@ -62,6 +62,26 @@ func TestRoundTripOfUnusualTree(t *testing.T) {
 	})
 }
 
+// The kernel reads a directory block's last name up to a NUL, also past the directory's size.
+func TestLastNameIsFoundAtEveryDirectorySize(t *testing.T) {
+	forEachVariant(t, allVariants, func(f *fixture) {
+		source := f.createSource("")
+		for _, fillerCount := range []int{0, 7, 14, 16} { // Inline, around half a block, around a block, and in a second block.
+			for length := 1; length <= 64; length++ {
+				directory := filepath.Join(source, fmt.Sprint(fillerCount, "-", length))
+				require.NoError(f, os.Mkdir(directory, 0o755))
+				for index := range fillerCount {
+					require.NoError(f, writeFile(filepath.Join(directory, fmt.Sprintf("%0255d", index)), ""))
+				}
+				for _, name := range []string{strings.Repeat("y", 110+fillerCount*10), strings.Repeat("z", length)} {
+					require.NoError(f, writeFile(filepath.Join(directory, name[:min(len(name), 255)]), ""))
+				}
+			}
+		}
+		require.NoError(f, tree.Compare(source, f.mount(f.importBase(source)).Target))
+	})
+}
+
 func TestLongestPath(t *testing.T) {
 	forEachVariant(t, allVariants, func(f *fixture) {
 		mount := f.mount(f.createBase(""))

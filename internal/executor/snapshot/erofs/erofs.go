@@ -176,12 +176,13 @@ func (b *builder) addInodeWithData(fields inode) (inodeOffset, dataOffset int) {
 	// Half a block bounds the padding that keeps inline data within one block.
 	if fields.size <= BlockSize/2 {
 		fields.layout = layoutInline
-		inodeOffset = b.addInode(fields, int(fields.size))
+		inodeOffset = b.addInode(fields, int(fields.size)+1) // With a NUL, as below.
 		return inodeOffset, inodeOffset + inodeSize
 	}
 	inodeOffset = b.addInode(fields, 0)
 	b.alignBody(BlockSize)
-	dataOffset = b.extendBody(int(fields.size))
+	// Lookup reads the last name of a block up to a NUL, even past the size, so nothing else may share the block.
+	dataOffset = b.extendBody(roundUp(int(fields.size), BlockSize))
 	littleEndian.PutUint32(b.Body[inodeOffset+16:], uint32(dataOffset/BlockSize))
 	b.blockAddressOffsets = append(b.blockAddressOffsets, inodeOffset+16)
 	return inodeOffset, dataOffset
