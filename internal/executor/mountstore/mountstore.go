@@ -93,7 +93,7 @@ type Update struct {
 // Open opens or creates the store, and locks directory against other processes.
 func Open(filesystem vfs.FS, directory string) (*Store, error) {
 	waiting := vfs.OnDiskFull(filesystem, func() { waitForSpace(filesystem, directory) })
-	database, err := pebble.Open(directory, &pebble.Options{FS: waiting, Logger: logger{}, CacheSize: 4 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
+	database, err := pebble.Open(directory, &pebble.Options{FS: waiting, Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
 	if err != nil {
 		return nil, fmt.Errorf("open the mount store %q: %w", directory, err)
 	}
