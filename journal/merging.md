@@ -1,0 +1,65 @@
+# Merging on the executor
+
+Storage refuses every stale write and never merges content. With 150 writers that append to one file, the executor must
+merge without losing a line and without a retry storm.
+
+## Blind retries or turns
+
+`go test ./test/writeback -v -run Appending` has 150 writers append to one file from one base, with 3 storage nodes and 2 executors.
+For blind retries, the call that waits for the reservation was replaced by a plain read of the head.
+
+The builds ran alternately on one otherwise idle 8-core AMD EPYC VM.
+
+| build | seconds | attempts |
+| --- | --- | --- |
+| blind retries | 2.42, 2.54, 2.33 | 7,085, 7,375, 7,297 |
+| turns (chosen) | 0.68, 0.79, 0.75 | 299 each time |
+| turns, without the fsync of the pending commit (breaks I5) | 0.65, 0.74, 0.68 | 299 each time |
+
+With `-writers 1500`, turns took 9.3 s and 2,999 attempts (one run).
+
+A turn is serial, so everything that does not need the head happens before it: the capture, reading both own sides of each
+contended file, and encoding the other files. The reply to `Reserve` carries the head's entries and inline chunks. The commit
+names the head as its base and ends the reservation, so a turn has no other request. Chunks that the head's file already has are not sent.
+
+A writer reserves all of its changed files and not only those that conflicted. Otherwise another of them could change before
+its turn and cost a third attempt. Directories are left out: every writer may create `notes/`, and storage merges that.
+
+The executor's fsync of the pending commit is inside the turn, and the guess was that it is a third of it. It could move out: persist
+only the request ID before the turn, and after a crash have storage either return that ID's result or refuse it for good. The third row bounds the gain
+at 5 to 10%, which does not pay for a second recovery path, so it was not built.
+
+## The ancestor of a second merge
+
+After a merge, storage has lines that the mount lacks. There are three candidates for the next merge's ancestor:
+
+- **The mount's base**: the first append looks new again, and is duplicated.
+- **The merged result**: the other writers' lines look deleted here, and are dropped.
+- **What the mount captured last time** (chosen). Storage never received those bytes, so the executor stores them with the commit's result.
+
+The path's base does not advance, so a plain commit of it conflicts. A merging commit knows that and skips the first attempt.
+
+Content that storage took verbatim is not stored locally, because the mount pins that generation, and a copy would double the local
+writes of every commit. The price is one case: if the lease expired, the generation was collected and the file was changed on both
+sides again, a rebase needs `--ours` or `--theirs`.
+
+## Rebase compares content
+
+A commit conflicts on history: a change and its revert still count. A rebase conflicts only where the head differs from what
+the mount last saved. It then works after the base was collected, and taking our side over equal content loses nothing.
+
+## What went wrong
+
+- **A staged commit lost its turn.** The leader ends a reservation with the commit's first log entry, but a stage takes several
+  to publish. The next writer could then change the contended file and get the stage refused, each time. Found by reading the leader's code.
+  A staged commit now names no reservation and releases it afterwards. A 5,000-file merge amid 8 appending writers is a test.
+- **A skipped directory has no row.** If upstream deletes `p`, our `p/__pycache__` is skipped and counts as saved. A later file in it
+  would name a parent that storage never had, which is an invalid delta and not a conflict. A commit now writes such parents again.
+- **A read-only SQLite query is not read-only.** `sqlite3 -readonly` on a database in WAL mode leaves a `-shm` file and an empty `-wal`,
+  which would make two readers conflict. Like a refreshed `.git/index`, they count only together with another change of their group.
+
+## Checks
+
+Two seeded tests run on real processes (`-seeds N`). One compares the head's lines with a model after each of 40 steps of
+repeated union merges and rebases from three mounts. The other swaps files and directories at random and checks that no accepted merge
+or rebase loses either side. They passed 25 and 30 seeds on the overlay backend.
