@@ -63,3 +63,19 @@ the mount last saved. It then works after the base was collected, and taking our
 Two seeded tests run on real processes (`-seeds N`). One compares the head's lines with a model after each of 40 steps of
 repeated union merges and rebases from three mounts. The other swaps files and directories at random and checks that no accepted merge
 or rebase loses either side. They passed 25 and 30 seeds on the overlay backend.
+
+## Against etcd
+
+`go test ./test/peers -run XXX -bench 'Writers/(snapws|etcd)' -benchtime 1x` on the same idle VM, with 5 storage nodes and an 80,000-file
+workspace. Each figure is the median of three, with the range.
+
+| | snapws | etcd, bare compare-and-swap |
+| --- | --- | --- |
+| 150 writers on one file, ms | 661 (654 to 889), at most 2 attempts | 2,383 (2,082 to 2,546), at most 133 attempts |
+| 1,500 writers on one file, ms | 13,412 (11,495 to 14,969), at most 2 attempts | not run |
+| 150 writers on their own files, commits a second | 2,815 (2,717 to 2,816) | 6,533 (5,501 to 6,933) |
+| 1 writer, commits a second | 164 (159 to 172) | 366 (331 to 395) |
+
+A turn takes twice as long at 1,500 writers as at 150. The file grows with each round and its one chunk is sent whole in both directions,
+which may explain that; it was not profiled. Amid 150 appending writers, a 10,000-file commit took 1,456 ms against 1,102 idle, and another
+workspace's p99 was 49 ms against 29.
