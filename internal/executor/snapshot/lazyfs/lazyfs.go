@@ -147,6 +147,9 @@ func (f *fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.
 	return fuse.ENOSYS
 }
 
+// Flush answers ENOSYS, after which close(2) needs no round trip.
+func (f *fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
 func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	out.NameLen, out.Bsize = manifest.MaxNameBytes, 4096
 	return fuse.OK
