@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
@@ -258,6 +259,39 @@ func TestOldMembershipStillWritesEnoughReplicasAndFindsNewHolders(t *testing.T) 
 	cluster.Maintain()
 	require.Len(t, cluster.ListPacks()[0].GetShards(), 9)
 	require.NoError(t, workspace.Read(t.Context(), cluster.Client))
+}
+
+func TestUploadLearnsTheMembershipFromTheOnlyNodeThatItStillKnows(t *testing.T) {
+	cluster := packtest.Start(t, 3, packstore.Config{})
+	cluster.Client = cluster.NewClient(fixedMembership{cluster.GetMembership()}, "a")
+	for _, node := range cluster.Nodes[:2] {
+		node.Intercept(packtest.Drop)
+		cluster.AddNode(pb.MemberStatus_MEMBER_STATUS_VOTER)
+	}
+	cluster.EditMembership(func(membership *pb.Membership) { membership.Members = membership.Members[2:] })
+	cluster.Nodes[2].Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		time.Sleep(100 * time.Millisecond) // The other two fail first.
+		next.ServeHTTP(writer, request)
+	})
+	cluster.CreateWorkspace(packtest.GenerateContent(1, 1000))
+}
+
+func TestUploadRetriesABusyNodeInsteadOfWaitingForASilentOne(t *testing.T) {
+	cluster := packtest.Start(t, 3, packstore.Config{})
+	cluster.Nodes[0].Intercept(packtest.Hang)
+	var requestCount atomic.Int64
+	cluster.Nodes[1].Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if requestCount.Add(1) > 2 {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		refusal, _ := proto.Marshal(&pb.Error{Code: string(apierror.Busy)})
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = writer.Write(refusal)
+	})
+	cluster.Client.RetryTimeout = time.Nanosecond
+	cluster.CreateWorkspace(packtest.GenerateContent(1, 1000))
+	require.EqualValues(t, 3, requestCount.Load())
 }
 
 func TestConcurrentCallsShareTheLimits(t *testing.T) {

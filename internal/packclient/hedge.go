@@ -19,7 +19,9 @@ type hedgedRequest struct {
 	// candidates are in order of preference. A nil element is an alternative that uses no single node.
 	candidates    []*pb.Member
 	requiredCount int
-	attempt       func(ctx context.Context, candidateIndex int) error
+	// isPartialUseful lets the running attempts finish, for one delay, when too many others have failed.
+	isPartialUseful bool
+	attempt         func(ctx context.Context, candidateIndex int) error
 	// getDelay returns the time from the latest start or success to the next hedge.
 	// firstLatency is that of the first successful attempt, or 0.
 	getDelay func(firstLatency time.Duration) time.Duration
@@ -59,6 +61,8 @@ func (c *Client) runHedged(parent context.Context, request hedgedRequest) ([]int
 	var (
 		succeeded     []int
 		failures      []error
+		busyIndexes   []int
+		isExhausted   bool
 		firstLatency  time.Duration
 		requestedSlot chan struct{}
 		hasSlot       = request.slots == nil
@@ -84,7 +88,9 @@ func (c *Client) runHedged(parent context.Context, request hedgedRequest) ([]int
 			if parent.Err() != nil {
 				return succeeded, parent.Err()
 			}
-			if !startNext() {
+			if isExhausted = !startNext(); isExhausted && request.isPartialUseful && len(running) > 0 {
+				break
+			} else if isExhausted {
 				return succeeded, combineFailures(failures, len(request.candidates), request.requiredCount)
 			}
 			timer.Reset(request.getDelay(firstLatency))
@@ -94,7 +100,9 @@ func (c *Client) runHedged(parent context.Context, request hedgedRequest) ([]int
 			delete(running, result.candidateIndex)
 			member := request.candidates[result.candidateIndex]
 			if result.err != nil {
-				failures = append(failures, result.err)
+				if failures = append(failures, result.err); apierror.HasCode(result.err, apierror.Busy) {
+					busyIndexes = append(busyIndexes, result.candidateIndex)
+				}
 				if parent.Err() == nil && apierror.HasCode(result.err, apierror.Unavailable) {
 					c.health.recordFailure(member)
 				}
@@ -106,6 +114,13 @@ func (c *Client) runHedged(parent context.Context, request hedgedRequest) ([]int
 			}
 			timer.Reset(request.getDelay(firstLatency))
 		case <-timer.C:
+			if isExhausted {
+				return succeeded, combineFailures(failures, len(request.candidates), request.requiredCount)
+			}
+			// A node that was busy is a better prospect than waiting for a silent one.
+			if len(busyIndexes) > 0 && !slices.ContainsFunc(startTimes, time.Time.IsZero) {
+				startTimes[busyIndexes[0]], busyIndexes = time.Time{}, busyIndexes[1:]
+			}
 			delay, elapsed := request.getDelay(firstLatency), time.Since(slices.MaxFunc(startTimes, time.Time.Compare))
 			switch isSilent := isWaitingForSilentNode(); {
 			case !slices.ContainsFunc(startTimes, time.Time.IsZero):

@@ -1,6 +1,7 @@
 package packclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -181,12 +182,13 @@ func encodeFrame(ctx context.Context, destination []byte, frame framePlan, read 
 
 // storeReplicas uploads the pack to f + 1 nodes across zones, and adds the receipts to record.
 func (c *Client) storeReplicas(ctx context.Context, layout pack.Layout, data []byte, record *pb.Pack) error {
+	// A holder's membership replaces this client's, which may be half a minute old.
+	var reported *pb.Membership
 	err := c.retryRequests(ctx, func() error {
-		// A round that stores a replica is followed by one under that holder's membership, which may be newer.
-		for membership := c.cluster.GetMembership(); ; {
-			responses, err := c.addReplicas(ctx, membership, layout, data, record.Shards)
+		for {
+			responses, err := c.addReplicas(ctx, cmp.Or(reported, c.cluster.GetMembership()), layout, data, record.Shards)
 			for _, response := range responses {
-				record.Shards, membership = append(record.Shards, response.GetReceipt()), response.GetMembership()
+				record.Shards, reported = append(record.Shards, response.GetReceipt()), response.GetMembership()
 			}
 			if len(responses) > 0 {
 				continue
@@ -224,7 +226,7 @@ func (c *Client) addReplicas(ctx context.Context, membership *pb.Membership, lay
 	candidates = append(SpreadOverZones(shuffleMembers(candidates), holders), shuffleMembers(suspects)...)
 	responses := make([]*pb.PutShardResponse, len(candidates))
 	_, err := c.runHedged(ctx, hedgedRequest{
-		candidates: candidates, requiredCount: requiredCount, getDelay: getUploadHedgeDelay,
+		candidates: candidates, requiredCount: requiredCount, isPartialUseful: true, getDelay: getUploadHedgeDelay,
 		attempt: func(ctx context.Context, index int) (err error) {
 			responses[index], err = c.PutShard(ctx, candidates[index], layout.GetShardHeader(0), data)
 			return err

@@ -1,15 +1,19 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
@@ -162,6 +166,58 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 
 	cluster.Storage[1].Wipe()
 	commitTree(t, cluster, requireStored(t, cluster, reference), reference, tree.NewSpec(2, 10, 2_000_000))
+}
+
+func TestResizingFailsNoRequest(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Config{StorageFlags: []string{"--seal-age=1ms"}})
+	cluster.Create("ws", generateTree(t, cluster, tree.NewSpec(1, 50, 3_000_000)))
+
+	// Each run commits a pack, and the other executor's next mount has to read it.
+	var runCount atomic.Int64
+	var isStopping atomic.Bool
+	playRun := func(executor *client.Client, name string) error {
+		mount, err := executor.Mount(t.Context(), "ws", cluster.NewPath(), client.MountOptions{})
+		if err != nil {
+			return err
+		}
+		err = tree.WriteFile(mount.Path, tree.File{Path: name, Mode: 0o644, Modified: time.Now(), Content: tree.Content{Seed: uint64(runCount.Add(1)), Size: 600_000}})
+		if err == nil {
+			_, err = executor.Commit(t.Context(), mount.Path, client.CommitOptions{})
+		}
+		return cmp.Or(err, executor.Unmount(t.Context(), mount.Path, client.UnmountOptions{}))
+	}
+	var workers sync.WaitGroup
+	stopWorkers := func() {
+		isStopping.Store(true)
+		workers.Wait()
+	}
+	defer stopWorkers()
+	for _, executor := range cluster.Executors {
+		workers.Go(func() {
+			for !isStopping.Load() && assert.NoError(t, playRun(executor.Client, executor.Name)) {
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+
+	changeMembership := func(arguments ...string) {
+		newest, startCount := cluster.Storage[len(cluster.Storage)-1], runCount.Load()
+		output, exitCode := cluster.RunCLI(cluster.Executors[0], append([]string{"cluster", "--identity-dir", newest.IdentityDirectory}, arguments...)...)
+		require.Zero(t, exitCode, output)
+		testcluster.WaitUntil(t, "runs continue", func() bool { return t.Failed() || runCount.Load() > startCount+4 })
+	}
+	for range 2 {
+		process, err := cluster.Dev.CreateJoiningNode()
+		require.NoError(t, err)
+		cluster.AddNode(process).Start()
+		changeMembership("add")
+	}
+	for _, node := range cluster.Storage[:2] {
+		changeMembership("remove", node.Name)
+		node.Wipe()
+	}
+	stopWorkers()
+	requireVerified(t, cluster)
 }
 
 // BenchmarkRedundancyPolicy compares erasure coding with replication. Each iteration is one cold mount of 50 MB in each

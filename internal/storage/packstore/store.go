@@ -29,15 +29,14 @@ import (
 
 const (
 	// The defaults of Config.
-	DefaultSealAge     = 10 * time.Minute
-	DefaultDownTimeout = 10 * time.Minute
-	DefaultScrubRate   = 16 << 20
+	DefaultSealAge      = 10 * time.Minute
+	DefaultDownTimeout  = 10 * time.Minute
+	DefaultScrubRate    = 16 << 20
+	DefaultReencodeRate = 32 << 20
 
 	indexCacheBytes = 192 << 20
 	// maxConcurrentJobs bounds the packs that repair and re-encoding hold in memory.
 	maxConcurrentJobs = 3
-	// reencodeRate bounds the pack bytes a second of re-encoding that no one waits for.
-	reencodeRate = 64 << 20
 
 	catalogPageSize = 512
 	minPassInterval = 5 * time.Second
@@ -89,7 +88,9 @@ type Config struct {
 	DownTimeout time.Duration
 	// ScrubRate is the bytes a second that the scrubber reads.
 	ScrubRate int64
-	FS        vfs.FS
+	// ReencodeRate is the pack bytes a second that this node re-encodes in the background.
+	ReencodeRate int64
+	FS           vfs.FS
 }
 
 // Store is safe for concurrent use.
@@ -112,8 +113,9 @@ type Store struct {
 
 // Open prepares the directory. It does not use config.Replica.
 func Open(config Config) (*Store, error) {
-	if config.SealAge < 0 || config.DownTimeout < 0 || config.ScrubRate < 0 {
-		return nil, fmt.Errorf("seal age %s, down timeout %s and scrub rate %d must not be negative", config.SealAge, config.DownTimeout, config.ScrubRate)
+	if config.SealAge < 0 || config.DownTimeout < 0 || config.ScrubRate < 0 || config.ReencodeRate < 0 {
+		return nil, fmt.Errorf("seal age %s, down timeout %s, scrub rate %d and re-encoding rate %d must not be negative",
+			config.SealAge, config.DownTimeout, config.ScrubRate, config.ReencodeRate)
 	}
 	config.SealAge, config.DownTimeout = cmp.Or(config.SealAge, DefaultSealAge), cmp.Or(config.DownTimeout, DefaultDownTimeout)
 	config.ScrubRate, config.FS = cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.FS, vfs.Default)
@@ -125,7 +127,7 @@ func Open(config Config) (*Store, error) {
 		}),
 		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
 		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
-		reencodeLimiter: rate.NewLimiter(reencodeRate, pack.MaxSize),
+		reencodeLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.ReencodeRate, DefaultReencodeRate)), pack.MaxSize),
 	}
 	var err error
 	if store.shards, err = openShardDirectory(config.FS, config.Directory, store.localWakeup.signal); err != nil {
