@@ -33,6 +33,10 @@ The first version did optional work only when every node was writable, so one fu
 frees space. Changes that raise k now go on. A surplus replica is dropped only while every node
 reports that it is repaired, since the listed shard of a recovering node may not exist yet.
 
+Background re-encoding was first limited to a fixed 64 MiB/s per node. On separate machines with links capped at 200 Mbit/s that was no limit: while packs were re-encoded and read,
+the links' queues delayed Raft's heartbeats and the leader stepped down several times. The rate is now a flag. Its default of 32 MiB/s is about twice what each of five nodes needs
+for the reference traffic at the target rate. The limit applies per pack, so one pack still goes at the speed of the link.
+
 ## Membership
 
 The target is logged first. From then on f is the larger of the two memberships', and apply never counts a leaving node. Without the second

@@ -116,3 +116,7 @@ the period ended during the transfer and new spans went to the silent node again
 An executor learns of membership changes by polling. In between it would upload too few replicas, and not know the holders
 of a re-encoded pack. Refreshing after the failure would cost a whole upload, so the responses to uploads and resolves
 carry the node's membership, about 50 bytes a member.
+
+That was not enough at first. In a test that resizes the cluster under load, an executor knew three nodes of which two had been removed. Both refused
+the connection at once, so the upload saw that it could not get two replicas and cancelled the third attempt, whose response would have named the
+new nodes. Commits failed for 20 s. An upload now lets its running attempts finish.
