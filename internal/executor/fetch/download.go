@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,12 +22,14 @@ import (
 )
 
 const (
-	// Storage is read in batchCount concurrent batches, sized to take about batchDuration each.
+	// Storage is read in readerCount concurrent batches, sized to take about batchDuration each.
 	// More bytes in flight would only delay the first ones, which peers and lazy reads wait for.
-	batchCount    = 4
-	batchDuration = 200 * time.Millisecond
-	minBatchBytes = 2 << 20
-	maxBatchBytes = 32 << 20
+	readerCount       = 6
+	batchDuration     = 200 * time.Millisecond
+	minBatchBytes     = 2 << 20
+	maxBatchBytes     = 32 << 20
+	maxBatchCount     = 512
+	minScatteredBytes = 64 << 20
 
 	progressInterval = 100 * time.Millisecond
 )
@@ -237,29 +240,38 @@ func (d *download) readBatch(ctx context.Context, batch []chunk.Ref) error {
 	return d.workspace.fetcher.config.Packs.ReadChunks(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
 }
 
+// readFromStorage runs readerCount readers, each once around the list. In a large download they
+// start at random positions: in path order, all readers of all zones would queue at the one node
+// that holds the current shard.
 func (d *download) readFromStorage() error {
 	group, ctx := errgroup.WithContext(d.ctx)
-	group.SetLimit(batchCount)
-	var batchBytes atomic.Int64
-	batchBytes.Store(minBatchBytes)
-	for position := 0; position < len(d.refs) && ctx.Err() == nil; {
-		var batch []chunk.Ref
-		d.mutex.Lock()
-		batch, position = d.takeBatch(position, batchBytes.Load())
-		d.mutex.Unlock()
-		if len(batch) == 0 {
-			break
+	floorBytes := min(max(d.totalBytes/maxBatchCount, minBatchBytes), maxBatchBytes)
+	for range min(readerCount, 1+d.totalBytes/minBatchBytes) {
+		start := 0
+		if d.totalBytes >= minScatteredBytes {
+			start = rand.IntN(len(d.refs))
 		}
 		group.Go(func() error {
-			start := time.Now()
-			err := d.readBatch(ctx, batch)
-			growth := min(batchDuration.Seconds()/time.Since(start).Seconds(), 4)
-			batchBytes.Store(min(max(int64(float64(peer.SumSizes(batch))*growth), minBatchBytes), maxBatchBytes))
-			return err
+			batchBytes := floorBytes
+			for _, position := range []int{start, 0} {
+				for position < len(d.refs) && ctx.Err() == nil {
+					var batch []chunk.Ref
+					d.mutex.Lock()
+					batch, position = d.takeBatch(position, batchBytes)
+					d.mutex.Unlock()
+					if len(batch) == 0 {
+						break
+					}
+					startTime := time.Now()
+					if err := d.readBatch(ctx, batch); err != nil {
+						return err
+					}
+					growth := min(batchDuration.Seconds()/time.Since(startTime).Seconds(), 4)
+					batchBytes = min(max(int64(float64(peer.SumSizes(batch))*growth), floorBytes), maxBatchBytes)
+				}
+			}
+			return ctx.Err()
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return d.ctx.Err()
+	return group.Wait()
 }
