@@ -9,7 +9,8 @@ import (
 
 const (
 	minHedgeDelay = 20 * time.Millisecond
-	maxHedgeDelay = time.Second
+	// On a saturated link a healthy node can be silent for over a second, and hedges only add to the queue.
+	maxHedgeDelay = 4 * time.Second
 
 	minSuspicionPeriod = 2 * time.Second
 	maxSuspicionPeriod = 16 * time.Second
