@@ -22,13 +22,14 @@ import (
 )
 
 const (
-	// Storage is read in readerCount concurrent batches, sized to take about batchDuration each.
+	// Storage is read by concurrent readers, in batches sized to take about batchDuration each.
 	// More bytes in flight would only delay the first ones, which peers and lazy reads wait for.
-	readerCount       = 6
+	minReaderCount    = 4
+	maxReaderCount    = 12
+	bytesPerReader    = 16 << 20
 	batchDuration     = 200 * time.Millisecond
 	minBatchBytes     = 2 << 20
-	maxBatchBytes     = 32 << 20
-	maxBatchCount     = 512
+	maxBatchBytes     = 16 << 20
 	minScatteredBytes = 64 << 20
 
 	progressInterval = 100 * time.Millisecond
@@ -240,19 +241,18 @@ func (d *download) readBatch(ctx context.Context, batch []chunk.Ref) error {
 	return d.workspace.fetcher.config.Packs.ReadChunks(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
 }
 
-// readFromStorage runs readerCount readers, each once around the list. In a large download they
+// readFromStorage runs each reader once around the list. In a large download they
 // start at random positions: in path order, all readers of all zones would queue at the one node
 // that holds the current shard.
 func (d *download) readFromStorage() error {
 	group, ctx := errgroup.WithContext(d.ctx)
-	floorBytes := min(max(d.totalBytes/maxBatchCount, minBatchBytes), maxBatchBytes)
-	for range min(readerCount, 1+d.totalBytes/minBatchBytes) {
+	for range min(max(d.totalBytes/bytesPerReader, minReaderCount), maxReaderCount) {
 		start := 0
 		if d.totalBytes >= minScatteredBytes {
 			start = rand.IntN(len(d.refs))
 		}
 		group.Go(func() error {
-			batchBytes := floorBytes
+			batchBytes := int64(minBatchBytes)
 			for _, position := range []int{start, 0} {
 				for position < len(d.refs) && ctx.Err() == nil {
 					var batch []chunk.Ref
@@ -267,7 +267,7 @@ func (d *download) readFromStorage() error {
 						return err
 					}
 					growth := min(batchDuration.Seconds()/time.Since(startTime).Seconds(), 4)
-					batchBytes = min(max(int64(float64(peer.SumSizes(batch))*growth), floorBytes), maxBatchBytes)
+					batchBytes = min(max(int64(float64(peer.SumSizes(batch))*growth), minBatchBytes), maxBatchBytes)
 				}
 			}
 			return ctx.Err()

@@ -203,7 +203,7 @@ func TestLazyReadsOvertakeTheDownloadAndReadAhead(t *testing.T) {
 	for index := 2; index <= 1000; index++ {
 		require.NoError(t, readFile(t.Context(), t, view, storage, index))
 	}
-	require.Less(t, storage.chunkCallCount.Load(), int64(readerCount+10))
+	require.Less(t, storage.chunkCallCount.Load(), int64(minReaderCount+10))
 
 	g.markOpened()
 	waitUntil(t, view.complete.Load)
