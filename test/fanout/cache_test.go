@@ -39,13 +39,17 @@ func measureDisk(directory string) (total int64) {
 	return total
 }
 
-// readWrittenBytes returns all that a process has written, to sockets and to files.
-func readWrittenBytes(t *testing.T, node *testcluster.Node) (written int64) {
+func readProcessFile(t testing.TB, node *testcluster.Node, name string) string {
 	processID, err := os.ReadFile(node.PIDFile)
 	require.NoError(t, err)
-	counters, err := os.ReadFile(fmt.Sprintf("/proc/%s/io", bytes.TrimSpace(processID)))
+	content, err := os.ReadFile(fmt.Sprintf("/proc/%s/%s", bytes.TrimSpace(processID), name))
 	require.NoError(t, err)
-	_, err = fmt.Sscanf(string(counters), "rchar: %d\nwchar: %d", new(int64), &written)
+	return string(content)
+}
+
+// readWrittenBytes returns all that a process has written, to sockets and to files.
+func readWrittenBytes(t *testing.T, node *testcluster.Node) (written int64) {
+	_, err := fmt.Sscanf(readProcessFile(t, node, "io"), "rchar: %d\nwchar: %d", new(int64), &written)
 	require.NoError(t, err)
 	return written
 }

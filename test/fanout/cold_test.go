@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,4 +77,34 @@ func BenchmarkColdMount(b *testing.B) {
 			}
 		}
 	}
+}
+
+// BenchmarkExecutorMemory reports an executor's peak memory in a cold 3 GB mount, and its idle memory with 300 more workspaces cached.
+func BenchmarkExecutorMemory(b *testing.B) {
+	cluster := testcluster.Start(b, testcluster.Config{Backend: testcluster.Overlay})
+	importer, executor := cluster.Executors[0], cluster.Executors[1]
+	for workspace, spec := range map[string]tree.Spec{"large": tree.NewSpec(1, 80_000, 3e9), "small": tree.NewSpec(2, 2000, 5e6)} {
+		source := cluster.NewPath()
+		require.NoError(b, tree.Generate(source, spec))
+		cluster.Create(workspace, source)
+		require.NoError(b, os.RemoveAll(source))
+	}
+	mountOnce := func(workspace string) {
+		mount := cluster.Mount(executor, workspace, client.MountOptions{})
+		require.NoError(b, executor.Client.Unmount(b.Context(), mount.Path, client.UnmountOptions{}))
+	}
+	mountOnce("large")
+	status := readProcessFile(b, executor, "status")
+	var peakKilobytes float64
+	_, err := fmt.Sscanf(status[strings.Index(status, "VmHWM:"):], "VmHWM: %f", &peakKilobytes)
+	require.NoError(b, err)
+	for index := range 300 {
+		_, err := importer.Client.Fork(b.Context(), "small", fmt.Sprint("fork", index), client.ForkOptions{})
+		require.NoError(b, err)
+		mountOnce(fmt.Sprint("fork", index))
+	}
+	b.ReportMetric(peakKilobytes*1024/1e6, "peak-MB")
+	b.ReportMetric(executor.ReadMetric("process_resident_memory_bytes")/1e6, "active-MB")
+	time.Sleep(20 * time.Second)
+	b.ReportMetric(executor.ReadMetric("process_resident_memory_bytes")/1e6, "idle-MB")
 }

@@ -79,6 +79,8 @@ func (w *Workspace) putTree(generation manifest.Generation, tree manifest.Tree) 
 		return
 	}
 	parent := w.findNearest(generation)
+	w.unloggedMutex.Lock()
+	defer w.unloggedMutex.Unlock()
 	w.unlogged = append(w.unlogged, treeChange{generation: generation, tree: tree, parentGeneration: parent, parent: w.trees[parent]})
 	w.trees[generation], w.latest = tree, max(w.latest, generation)
 }
@@ -87,10 +89,10 @@ func (w *Workspace) putTree(generation manifest.Generation, tree manifest.Tree) 
 func (w *Workspace) FlushManifests() {
 	w.flushMutex.Lock()
 	defer w.flushMutex.Unlock()
-	w.mutex.Lock()
+	w.unloggedMutex.Lock()
 	changes := w.unlogged
 	w.unlogged = nil
-	w.mutex.Unlock()
+	w.unloggedMutex.Unlock()
 	for _, change := range changes {
 		data, changeCount := change.encode(nil)
 		w.manifestLog.append(data)

@@ -31,6 +31,9 @@ type Workspace struct {
 	rewriteMutex sync.Mutex
 	// flushMutex keeps the manifest log in the order of unlogged.
 	flushMutex sync.Mutex
+	// unlogged changes under unloggedMutex, or under both flushMutex and mutex.
+	unloggedMutex sync.Mutex
+	unlogged      []treeChange
 	// changeWeight counts the entries that old manifests keep alive.
 	changeWeight atomic.Int64
 
@@ -47,7 +50,6 @@ type Workspace struct {
 	watchers           map[chunk.Hash][]*Watcher
 	trees              map[manifest.Generation]manifest.Tree
 	latest             manifest.Generation
-	unlogged           []treeChange
 	pinCounts          map[manifest.Generation]int
 	// compactedUsage is the disk usage after the last search for dead chunks.
 	compactedUsage int64

@@ -77,6 +77,11 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 		return nil, err
 	}
 	view := &View{Pin: w.Pin(request.Holder, request.Generation, tree), workspace: w, minIndex: request.MinIndex, stopCompletion: func() {}}
+	if w.GetCompleteGeneration() == 0 {
+		// A whole manifest is written while the missing chunks are listed and fetched. Persist waits for it.
+		w.retain()
+		f.startTask(func() { defer w.release(); w.FlushManifests() })
+	}
 	if request.Lazy {
 		err = o.startCompletion(view)
 	} else {
@@ -138,9 +143,6 @@ func (o *operation) completeView(ctx context.Context, view *View, isComplete fun
 		downloads, err := o.joinDownloads(view)
 		if err != nil {
 			return err
-		}
-		if len(downloads) > 0 {
-			o.FlushManifests() // A large one is written while the chunks arrive.
 		}
 		if err := waitForDownloads(ctx, view.Generation(), downloads); err != nil {
 			return err
