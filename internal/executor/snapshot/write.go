@@ -117,10 +117,14 @@ func (w *writer) writeDirectory(parent int, name string, entry manifest.Entry) e
 		return err
 	}
 	defer unix.Close(directory)
+	// This also copies an overlay's directory up. Workers that contended for that would fail with EINTR on any signal.
+	if err := w.setOwner(directory, ""); err != nil {
+		return err
+	}
 	if err := w.writeChildren(directory, entry.Path); err != nil {
 		return err
 	}
-	return w.setOwnerAndMode(directory, entry)
+	return unix.Fchmod(directory, entry.Mode)
 }
 
 func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error {
@@ -141,7 +145,10 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 		}
 		progress.From(w.ctx).Add(int64(ref.Size))
 	}
-	if err := w.setOwnerAndMode(file, entry); err != nil {
+	if err := w.setOwner(file, ""); err != nil {
+		return err
+	}
+	if err := unix.Fchmod(file, entry.Mode); err != nil { // A change of owner would clear the set-user-ID bit.
 		return err
 	}
 	if err := setModifiedTime(parent, name, entry); err != nil || w.scanner == nil {
@@ -199,14 +206,6 @@ func (w *writer) setOwner(descriptor int, name string) error {
 		return nil
 	}
 	return unix.Fchownat(descriptor, name, int(w.spec.UID), int(w.spec.GID), unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH)
-}
-
-// setOwnerAndMode sets the mode last, because a change of owner clears the set-user-ID bit.
-func (w *writer) setOwnerAndMode(descriptor int, entry manifest.Entry) error {
-	if err := w.setOwner(descriptor, ""); err != nil {
-		return err
-	}
-	return unix.Fchmod(descriptor, entry.Mode)
 }
 
 func setModifiedTime(parent int, name string, entry manifest.Entry) error {
