@@ -118,7 +118,12 @@ func (s *suite) killNodes(nodes []*node) func() {
 	s.killTogether(nodes)
 	for _, n := range nodes {
 		if s.backupTimes[n].IsZero() || s.random.IntN(4) == 0 {
-			n.SaveDisk(getBackupPath(n))
+			if executor := s.executors[n]; executor != nil {
+				// Runs go on writing to their upper directories without the executor.
+				executor.RunExclusively(func() { n.SaveDisk(getBackupPath(n)) })
+			} else {
+				n.SaveDisk(getBackupPath(n))
+			}
 			s.backupTimes[n] = time.Now()
 		}
 	}

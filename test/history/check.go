@@ -97,7 +97,7 @@ func (c *checker) findCreators() ([]*Operation, bool) {
 	creators, lastGenerations := map[uint64]*Operation{}, map[string]uint64{}
 	var newest *Operation
 	for _, operation := range c.operations {
-		if operation.Outcome != Succeeded || operation.Kind == Status {
+		if operation.Outcome != Succeeded || operation.Kind == Status || operation.Kind == Unmount {
 			continue
 		}
 		if operation.Kind == Restore || operation.Kind == Commit && operation.Generation > lastGenerations[operation.MountPath] {
@@ -223,6 +223,10 @@ func (c *checker) replayMount(mountPath string, until *Operation) bool {
 		switch mount := c.mounts[mountPath]; {
 		case operation == until:
 			return true
+		case operation.Kind == Unmount:
+			if p := mount.buildProposal(operation); (operation.Outcome == Refused) != (len(p.delta) > 0) {
+				c.addViolation(operation, "I6: the mount had %d unsaved changes", len(p.delta))
+			}
 		case operation.Outcome == Refused:
 			c.refusals = append(c.refusals, mount.buildProposal(operation))
 		case operation.Outcome != Succeeded:

@@ -62,8 +62,10 @@ const (
 	Commit          Kind = "commit"
 	Rebase          Kind = "rebase"
 	Restore         Kind = "restore"
-	ReadHead        Kind = "read-head"
-	Fork            Kind = "fork"
+	// Unmount is one without --discard, which must be refused exactly if the mount has changes.
+	Unmount  Kind = "unmount"
+	ReadHead Kind = "read-head"
+	Fork     Kind = "fork"
 )
 
 // Outcome is what a client knows about an Operation.

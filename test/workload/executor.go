@@ -20,13 +20,20 @@ type Executor struct {
 	spaceEpoch atomic.Int64
 }
 
+// RunExclusively runs action while no session reads or edits a mount.
+func (e *Executor) RunExclusively(action func()) {
+	e.files.Lock()
+	defer e.files.Unlock()
+	action()
+}
+
 // DamageMounts runs a fault after which the mounts that already exist may fail or show other bytes.
 // Later mounts must be exact, and a commit that is accepted must still be right.
 func (e *Executor) DamageMounts(fault func()) {
-	e.files.Lock()
-	defer e.files.Unlock()
-	e.damageCount.Add(1)
-	fault()
+	e.RunExclusively(func() {
+		e.damageCount.Add(1)
+		fault()
+	})
 }
 
 // LoseMounts runs a fault that loses the changes of existing mounts, whose sessions then end. The executor must not be running.

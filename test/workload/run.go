@@ -39,6 +39,9 @@ func (d *Driver) playRun(ctx context.Context, workspace string, step func(*Sessi
 			return
 		}
 	}
+	if s.ApplyRandomEdits(d.Random.IntN(2)) {
+		s.CheckUnmount(ctx)
+	}
 }
 
 // PlayEditRun makes random edits that often conflict with other runs.

@@ -313,6 +313,26 @@ func (s *Session) ChoosePreconditions() client.CommitOptions {
 	return client.CommitOptions{}
 }
 
+// CheckUnmount asks for an unmount that keeps unsaved changes, and records a definite answer. Only Close may follow.
+func (s *Session) CheckUnmount(ctx context.Context) {
+	operation := s.newOperation(history.Unmount)
+	err := s.runCall(ctx, operation, func(ctx context.Context) error {
+		return s.Executor.Client.Unmount(ctx, s.path, client.UnmountOptions{})
+	})
+	switch {
+	case s.isDamaged() || isRetryable(err):
+	case errors.Is(err, client.ErrUncommittedChanges):
+		operation.Outcome = history.Refused
+		s.History.AddOperation(operation)
+		s.CheckContent()
+	case err == nil:
+		operation.Outcome = history.Succeeded
+		s.History.AddOperation(operation)
+	default:
+		s.reportFailure("unmount", err)
+	}
+}
+
 // Close discards the mount, if there is one, and waits for an unreachable executor.
 func (s *Session) Close(ctx context.Context) {
 	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
