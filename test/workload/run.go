@@ -79,6 +79,7 @@ func (d *Driver) PlayBulkRun(ctx context.Context, workspace string) {
 		edit := removePath(bulkPath)
 		if _, err := os.Lstat(filepath.Join(s.reference, bulkPath)); err != nil {
 			spec := tree.NewSpec(s.Random.Uint64(), bulkFileCount, chooseOne[int64](s.Random, 100_000, 2_000_000))
+			spec.DirectoryCount = s.Random.IntN(40) // Few directories have several blocks of entries each.
 			edit = newEdit("generate %+v", func(root string) error { return tree.Generate(filepath.Join(root, bulkPath), spec) }, spec)
 		}
 		return s.ApplyEdit(edit) && s.PlayEditStep(ctx)
