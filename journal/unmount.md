@@ -1,0 +1,49 @@
+# Ending a mount without losing a write or waiting for the disk
+
+`umount` succeeds while a sandbox's namespace still writes to the mount, and destroying an overlay syncs the whole upper file system: 640 ms with 1 GB dirty.
+
+## Shutting writers out
+
+| option | verdict |
+| --- | --- |
+| `umount`, then check | Sees only this namespace, and cannot be undone if changes turn up. |
+| make the mount read-only | No sync, but bind mounts and other namespaces stay writable. |
+| **make the superblock read-only** | Covers every namespace, fails with `EBUSY` while a file is open for writing, and can be undone. It also syncs. Chosen. |
+
+The kernel refuses new writers before it starts that sync. So the remount runs in the background, and the request continues as soon as a probe write gets `EROFS`: a median of 0.5 to 0.7 ms.
+A read-only superblock is not synced again when it is destroyed. `MNT_EXPIRE` runs `umount`'s test for users without unmounting.
+
+The copy backend renames the directory out of reach, checks again, and renames it back on failure. `RENAME_EXCHANGE` would make its rebase look atomic, but a write by path could then land in a copy that is about to be swapped back.
+
+## What counts as a sandbox
+
+Counting every copy of the mount would be literal, but each new namespace inherits all mounts, so overlapping sandboxes would keep each other busy forever. A bind mount counts, and so does a process inside
+an inherited copy. An unused copy is no different from an absolute path that any process could still open; after the remount it cannot be written.
+
+The first version read `/proc/PID/mountinfo` for each unmount. With 1,500 runs ending together, 617 threads were blocked in that read, the load average reached 390, and unmounts took up to 14 s.
+Now `listmount` examines only the mounts that are younger than this one, with their devices cached, and `/proc` is read only when a copy exists or the kernel is older than 6.12,
+once for all waiting callers. The check takes 0.2 ms.
+
+## The sync itself
+
+It cannot be avoided without `volatile`, which ignores the run's `fsync`. Four schedules were tried on a private ext4 without a journal: 200 runs back to back, three rounds, load about 140 on 32 cores.
+The three alternatives were throwaway edits of a few lines that skipped the remount.
+
+| | KB written per run | median mount, ms | median edit of seven files, ms |
+| --- | --- | --- | --- |
+| **at once** | 336, 353, 358 | 3.5, 4.5, 4.7 | 4.0, 6.1, 6.2 |
+| 100 ms later, after deleting the upper directory | 424, 433, 403 | 3.6, 4.6, 5.2 | 4.4, 8.6, 9.0 |
+| in batches, every 2 s | 117, 115, 133 | 6.8, 19.4, 7.9 | 9.4, 27.5, 7.9 |
+| never (`volatile`) | 0 | 14.8, 23.3, 12.5 | 16.2, 26.5, 14.4 |
+
+The guess was that fewer syncs would make mounts faster. They made them slower. The likely cause is that ext4 without a journal skips recently freed inodes one by one when it allocates, and for longer while their
+block is dirty; `recently_deleted` is in the profile. Spreading the private directories over block groups with the top-directory flag gave no gain beyond the noise in eight alternating pairs.
+So the simplest schedule stays, and there is no `volatile` switch. A journaled file system may rank them differently; that was not measured.
+
+## Crashes
+
+A rebase has one commit point: an extended attribute of the new overlay that names the old one, or the rename of the new copy. At startup the loser is removed.
+`TestKillDuringReplacement` kills a process that rebases in a loop, and expects exactly one mount, with all changes; it passed 60 seeds on each variant.
+
+A thread that waits for a reply from its own process's FUSE server cannot be killed, and keeps `/dev/fuse` open through the shared descriptor table, so the process would never exit.
+That follows from the kernel's code and was not provoked. Creating a lazy overlay therefore runs on a thread without those descriptors, and a lazy rebase writes its changes over a metadata-only image.
