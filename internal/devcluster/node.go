@@ -91,6 +91,7 @@ func (n *Node) IsRunning() bool {
 
 // Start runs Argv in the background with its output appended to LogFile, unless the node is running.
 func (n *Node) Start() error {
+	pidfile.WaitForKilledHolder(context.Background(), n.PIDFile)
 	if n.IsRunning() {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,13 +20,16 @@ import (
 
 const (
 	pollInterval = 5 * time.Millisecond
-	// acquireTimeout lets a predecessor that was just killed finish exiting.
+	// acquireTimeout lets a predecessor that was just told to stop finish exiting.
 	acquireTimeout = 3 * time.Second
+	// killedTimeout covers a killed process that is still in a system call, such as an executor's sync after an unmount.
+	killedTimeout = 2 * time.Minute
 )
 
 // Acquire locks the file at path until this process exits, and writes its ID there.
 // The process must not open the file again: closing any descriptor of it drops the lock.
 func Acquire(ctx context.Context, path string) error {
+	WaitForKilledHolder(ctx, path)
 	descriptor, err := unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0o644)
 	if err != nil {
 		return fmt.Errorf("open pid file %q: %w", path, err)
@@ -65,6 +69,25 @@ func GetHolder(path string) (int, error) {
 		return 0, fmt.Errorf("pid file %q is held by a process in another PID namespace", path)
 	}
 	return int(lock.Pid), nil
+}
+
+// WaitForKilledHolder returns once the file is not held by a process that has received SIGKILL, or after killedTimeout.
+func WaitForKilledHolder(ctx context.Context, path string) {
+	_, _ = backoff.Retry(ctx, func() (any, error) {
+		if pid, _ := GetHolder(path); pid != 0 && isKilled(pid) {
+			return nil, unix.EAGAIN
+		}
+		return nil, nil
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)), backoff.WithMaxElapsedTime(killedTimeout))
+}
+
+// isKilled reports whether SIGKILL is pending for the process, as it is until the process is gone.
+func isKilled(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, line, _ := strings.Cut(string(status), "\nShdPnd:")
+	var pending uint64
+	_, _ = fmt.Sscanf(line, "%x", &pending)
+	return pending&(1<<(unix.SIGKILL-1)) != 0
 }
 
 // Signal sends signal to the holder of the file, if there is one.
