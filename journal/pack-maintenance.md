@@ -33,9 +33,22 @@ The first version did optional work only when every node was writable, so one fu
 frees space. Changes that raise k now go on. A surplus replica is dropped only while every node
 reports that it is repaired, since the listed shard of a recovering node may not exist yet.
 
-Background re-encoding was first limited to a fixed 64 MiB/s per node. On separate machines with links capped at 200 Mbit/s that was no limit: while packs were re-encoded and read,
-the links' queues delayed Raft's heartbeats and the leader stepped down several times. The rate is now a flag. Its default of 32 MiB/s is about twice what each of five nodes needs
-for the reference traffic at the target rate. The limit applies per pack, so one pack still goes at the speed of the link.
+## Background traffic on a slow link
+
+Re-encoding was first limited to 64 MiB of packs a second per node, checked once per pack. On separate machines with links capped at 200 Mbit/s that was no
+limit: while packs were re-encoded and read, the leader stepped down several times, apparently because heartbeats waited in the links' queues.
+A lower constant only moves the problem to slower links, and one pack would still go at full speed.
+
+Now the transfer itself is paced, one pack at a time, and the rate follows the probes that nodes exchange twice a second. It starts at 4 MiB/s, grows by a tenth while
+in use, and halves when a probe takes 40 ms longer than its best. Three nodes re-encoded 120 MB over one link of 200 Mbit/s (`tc tbf`, on a heavily loaded machine), three runs each:
+
+| | longest queue on the link, ms | seconds until all was coded, including a seal age of 8 s |
+| --- | --- | --- |
+| fixed limit | 127, 184, 250 | 20, 22, 26 |
+| paced by latency | 25, 28, 34 | 26, 26, 30 |
+
+Neither had an election in this setup, so it shows the shorter queue and not the cure. Repair, `gc` and executors' reads are not paced, because someone waits for them, and
+they can still fill a link's queue. Giving Raft's connections priority in the network would cover those, and was not tried.
 
 ## Membership
 

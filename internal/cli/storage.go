@@ -25,7 +25,7 @@ The node catches up by itself when its data directory is empty or an older copy.
 	flags.BoolVar(&config.Packs.KeepReplicas, "keep-replicas", false, "never erasure code packs: more disk, less cross-zone traffic; set it alike on all nodes")
 	flags.DurationVar(&config.Packs.SealAge, "seal-age", packstore.DefaultSealAge, "how long a new pack stays replicated before it is erasure coded")
 	flags.DurationVar(&config.Packs.DownTimeout, "down-timeout", packstore.DefaultDownTimeout, "how long a node is unreachable before its shards are rebuilt on others")
-	addSizeFlag(flags, &config.Packs.ReencodeRate, "reencode-rate", "`bytes` a second that the node erasure codes in the background (default 32MiB)")
+	addSizeFlag(flags, &config.Packs.ReencodeRate, "reencode-rate", "most `bytes` a second that background erasure coding transfers; it slows down on a congested link (default 96MiB)")
 	addSizeFlag(flags, &config.Packs.ScrubRate, "scrub-rate", "`bytes` a second that the scrubber rereads (default 16MiB)")
 	return command
 }

@@ -118,6 +118,9 @@ func (r *packReader) readRange(ctx context.Context, holders []*pb.Member, offset
 	for shardSize := r.layout.GetShardSize(); len(destination) > 0; {
 		shardIndex, shardOffset := offset/shardSize, offset%shardSize
 		part := destination[:min(len(destination), shardSize-shardOffset, maxSpanSize)]
+		if err := waitForPacer(ctx, len(part)); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
 		group.Go(func() error { return r.readPart(ctx, holders, uint32(shardIndex), shardOffset, part) })
 		offset, destination = offset+len(part), destination[len(part):]
 	}
@@ -177,6 +180,9 @@ func (r *packReader) readStripes(ctx context.Context, holders []*pb.Member, data
 		length, destinations := min(maxSpanSize, shardSize-offset), map[uint32][]byte{}
 		for index := range r.layout.DataShards {
 			destinations[uint32(index)] = data[index*shardSize+offset:][:length]
+		}
+		if err := waitForPacer(ctx, length*r.layout.DataShards); err != nil {
+			return cmp.Or(group.Wait(), err)
 		}
 		group.Go(func() error { return r.readStripe(ctx, holders, offset, length, destinations) })
 	}

@@ -43,7 +43,10 @@ func watchProgress(parent context.Context, timeout time.Duration) (ctx context.C
 func (c *Client) PutShard(ctx context.Context, member *pb.Member, header pack.ShardHeader, data []byte) (*pb.PutShardResponse, error) {
 	ctx, reportProgress, stop := watchProgress(ctx, uploadStallTimeout)
 	defer stop()
-	body := &revocableReader{source: header.NewFileReader(data), reportProgress: reportProgress}
+	body := &revocableReader{source: header.NewFileReader(data), beforeRead: func(byteCount int) error {
+		reportProgress()
+		return waitForPacer(ctx, byteCount)
+	}}
 	defer body.revoke()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, getShardURL(member, header.ID), body)
 	if err != nil {
@@ -62,18 +65,20 @@ func (c *Client) PutShard(ctx context.Context, member *pb.Member, header pack.Sh
 
 // revocableReader lets the owner of source reuse its memory: net/http can read a request body after Do returns.
 type revocableReader struct {
-	mutex          sync.Mutex
-	source         io.Reader
-	reportProgress func()
+	mutex      sync.Mutex
+	source     io.Reader
+	beforeRead func(byteCount int) error
 }
 
 func (r *revocableReader) Read(buffer []byte) (int, error) {
+	if err := r.beforeRead(len(buffer)); err != nil {
+		return 0, err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.source == nil {
 		return 0, io.EOF
 	}
-	r.reportProgress()
 	return r.source.Read(buffer)
 }
 

@@ -1,6 +1,7 @@
 package packstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -35,7 +36,8 @@ type peerState struct {
 	// status is nil if the latest probe failed.
 	status *pb.GetStoreStatusResponse
 	// seenTime is that of the latest successful probe, or of the first probe.
-	seenTime time.Time
+	seenTime   time.Time
+	minLatency time.Duration
 }
 
 func (m *peerMonitor) isClockBehind(clock int64) bool {
@@ -51,7 +53,7 @@ func (m *peerMonitor) isClockBehind(clock int64) bool {
 func (s *Store) monitorPeers(ctx context.Context) {
 	previous := ""
 	for delay := time.Duration(0); wakeup(nil).wait(ctx, delay); delay = probeInterval {
-		s.probePeers(ctx)
+		s.pacer.adjustRate(s.probePeers(ctx))
 		view := s.getClusterView()
 		if current := fmt.Sprint(view.membership, view.isCounted, len(view.writable), view.isStable, view.isRepaired); current != previous {
 			previous = current
@@ -60,13 +62,15 @@ func (s *Store) monitorPeers(ctx context.Context) {
 	}
 }
 
-func (s *Store) probePeers(parent context.Context) {
+// probePeers returns the most that a probe exceeded the lowest latency of its member.
+func (s *Store) probePeers(parent context.Context) (queueDelay time.Duration) {
 	ctx, cancel := context.WithTimeout(parent, probeTimeout)
 	defer cancel()
 	membership := s.config.Replica.GetMembership()
 	var probes sync.WaitGroup
 	for _, member := range membership.GetMembers() {
 		probes.Go(func() {
+			startTime := time.Now()
 			status, err := s.config.Client.GetService(member).GetStoreStatus(ctx, &pb.GetStoreStatusRequest{})
 			if parent.Err() != nil {
 				return
@@ -78,6 +82,10 @@ func (s *Store) probePeers(parent context.Context) {
 			if state.status = status; err == nil || !isKnown || s.config.Replica.GetBootID() == 0 {
 				state.seenTime = time.Now()
 			}
+			if latency := time.Since(startTime); err == nil {
+				state.minLatency = min(cmp.Or(state.minLatency, latency), latency)
+				queueDelay = max(queueDelay, latency-state.minLatency)
+			}
 			s.peers.states[member.GetId()] = state
 		})
 	}
@@ -85,6 +93,7 @@ func (s *Store) probePeers(parent context.Context) {
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	maps.DeleteFunc(s.peers.states, func(nodeID uint64, _ peerState) bool { return redundancy.FindMember(membership, nodeID) == nil })
+	return queueDelay
 }
 
 // clusterView is the input of placement.

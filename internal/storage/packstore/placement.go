@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -23,19 +24,25 @@ var errScanStopped = errors.New("scan stopped")
 // maintainPlacement repairs the packs that this node coordinates, then improves some of them.
 func (s *Store) maintainPlacement(ctx context.Context) error {
 	return s.runPlacementPass(ctx, func() error {
+		// One pack at a time, because a paced upload holds a slot on its receiver for long.
+		ctx, jobs := packclient.WithPacer(ctx, s.pacer.waitForBytes), &jobGroup{store: s}
+		jobs.group.SetLimit(1)
 		var deadline time.Time
-		return s.improvePacks(ctx, func(*pb.Pack) bool { return false }, func(layout pack.Layout) error {
-			if deadline = cmp.Or(deadline, time.Now().Add(improvementPeriod)); time.Now().After(deadline) {
+		return s.improvePacks(ctx, jobs, func(*pb.Pack) bool { return false }, func() bool {
+			deadline = cmp.Or(deadline, time.Now().Add(improvementPeriod))
+			isOver := time.Now().After(deadline) || s.pacer.waiterCount.Load() > 0
+			if isOver {
 				s.placementWakeup.signal()
-				return errScanStopped
 			}
-			return s.reencodeLimiter.WaitN(ctx, layout.GetPackSize())
+			return isOver
 		})
 	})
 }
 
 // sealPacks is maintainPlacement without limits, and without SealAge for one workspace, or for all with the zero ID.
 func (s *Store) sealPacks(ctx context.Context, workspaceID id.Workspace) error {
+	s.pacer.waiterCount.Add(1)
+	defer s.pacer.waiterCount.Add(-1)
 	s.probePeers(ctx)
 	return s.runPlacementPass(ctx, func() error {
 		isInWorkspace := map[id.Pack]bool{}
@@ -49,7 +56,7 @@ func (s *Store) sealPacks(ctx context.Context, workspaceID id.Workspace) error {
 			}
 		}
 		isForced := func(record *pb.Pack) bool { return workspaceID.IsZero() || isInWorkspace[id.Pack(record.GetId())] }
-		return s.improvePacks(ctx, isForced, func(pack.Layout) error { return nil })
+		return s.improvePacks(ctx, &jobGroup{store: s}, isForced, func() bool { return false })
 	})
 }
 
@@ -95,9 +102,9 @@ func (s *Store) repairPacks(ctx context.Context) error {
 	return err
 }
 
-// improvePacks calls beforeWrite ahead of each plan that moves data. It stops once the cluster is not stable.
-func (s *Store) improvePacks(ctx context.Context, isForced func(*pb.Pack) bool, beforeWrite func(pack.Layout) error) error {
-	jobs, view := jobGroup{store: s}, s.getClusterView()
+// improvePacks stops once the cluster is not stable, or shouldStop returns true ahead of a plan.
+func (s *Store) improvePacks(ctx context.Context, jobs *jobGroup, isForced func(*pb.Pack) bool, shouldStop func() bool) error {
+	view := s.getClusterView()
 	err := s.ScanCatalog(ctx, func(record *pb.Pack, layout pack.Layout) error {
 		if !view.isStable {
 			return errScanStopped
@@ -109,10 +116,8 @@ func (s *Store) improvePacks(ctx context.Context, isForced func(*pb.Pack) bool, 
 		if plan == nil || !view.isCoordinator(s.config.NodeID, record) {
 			return nil
 		}
-		if len(plan.writes) > 0 {
-			if err := beforeWrite(layout); err != nil {
-				return err
-			}
+		if shouldStop() {
+			return errScanStopped
 		}
 		err := jobs.start(ctx, record, func() error { return s.executePlan(ctx, record, plan) })
 		view = s.getClusterView()

@@ -18,7 +18,6 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/id"
@@ -32,7 +31,7 @@ const (
 	DefaultSealAge      = 10 * time.Minute
 	DefaultDownTimeout  = 10 * time.Minute
 	DefaultScrubRate    = 16 << 20
-	DefaultReencodeRate = 32 << 20
+	DefaultReencodeRate = 96 << 20
 
 	indexCacheBytes = 192 << 20
 	// maxConcurrentJobs bounds the packs that repair and re-encoding hold in memory.
@@ -88,7 +87,7 @@ type Config struct {
 	DownTimeout time.Duration
 	// ScrubRate is the bytes a second that the scrubber reads.
 	ScrubRate int64
-	// ReencodeRate is the pack bytes a second that this node re-encodes in the background.
+	// ReencodeRate bounds the bytes a second that background re-encoding reads and writes. Congestion lowers the actual rate.
 	ReencodeRate int64
 	FS           vfs.FS
 }
@@ -108,7 +107,7 @@ type Store struct {
 	// localLock and placementLock each admit one pass.
 	localLock, placementLock, jobSlots *semaphore.Weighted
 	localWakeup, placementWakeup       wakeup
-	reencodeLimiter                    *rate.Limiter
+	pacer                              *backgroundPacer
 }
 
 // Open prepares the directory. It does not use config.Replica.
@@ -127,7 +126,7 @@ func Open(config Config) (*Store, error) {
 		}),
 		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
 		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
-		reencodeLimiter: rate.NewLimiter(rate.Limit(cmp.Or(config.ReencodeRate, DefaultReencodeRate)), pack.MaxSize),
+		pacer: newBackgroundPacer(cmp.Or(config.ReencodeRate, DefaultReencodeRate)),
 	}
 	var err error
 	if store.shards, err = openShardDirectory(config.FS, config.Directory, store.localWakeup.signal); err != nil {
