@@ -149,15 +149,19 @@ func TestCaptureIsAtomic(t *testing.T) {
 		var mutex sync.Mutex
 		from, to := mount.Target+"/a/token", mount.Target+"/z/token"
 		for moveCount := range 7 {
-			capture, err := mount.Capture(f.Context(), snapshot.CaptureOptions{Exclude: func(path string, _ bool) bool {
+			options := snapshot.CaptureOptions{Exclude: func(path string, _ bool) bool {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if path == "m/50" && moveCount > 0 && os.Rename(from, to) == nil {
 					from, to, moveCount = to, from, moveCount-1
 				}
 				return false
-			}})
-			require.NoError(f, err)
+			}}
+			var capture *snapshot.Capture
+			require.NoError(f, repeatWhileBusy(func() (err error) {
+				capture, err = mount.Capture(f.Context(), options)
+				return err
+			}))
 			capture.Close()
 			require.True(f, capture.Tree.Get(strings.TrimPrefix(from, mount.Target+"/")).Exists())
 			require.False(f, capture.Tree.Get(strings.TrimPrefix(to, mount.Target+"/")).Exists())

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -23,6 +24,15 @@ func (f *fixture) replace(mount testMount, base *testBase, check func(*snapshot.
 	return err
 }
 
+// repeatWhileBusy does what a caller does with a retryable error, so that a test does not depend on the machine's speed.
+func repeatWhileBusy(operation func() error) error {
+	err := operation()
+	for deadline := time.Now().Add(time.Minute); apierror.HasCode(err, apierror.Busy) && time.Now().Before(deadline); {
+		err = operation()
+	}
+	return err
+}
+
 // checkBusyWhileRunning checks that a process keeps a mount busy, and can still write to it afterwards.
 func checkBusyWhileRunning(f *fixture, arguments ...string) {
 	base := f.createBase("mkdir d")
@@ -34,7 +44,8 @@ func checkBusyWhileRunning(f *fixture, arguments ...string) {
 	f.requireCode(f.replace(mount, base, nil), apierror.Busy)
 	require.NoError(f, stop())
 	f.requireChanges(mount, "+d/late")
-	require.NoError(f, mount.Unmount(f.Context(), nil))
+	// Another program's namespace may have inherited the bind mount, and keeps it until that program ends.
+	require.NoError(f, repeatWhileBusy(func() error { return mount.Unmount(f.Context(), nil) }))
 }
 
 func TestProcessKeepsMountBusy(t *testing.T) {
