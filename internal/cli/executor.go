@@ -41,6 +41,7 @@ while it is stopped, and it recovers them when it starts.`,
 	addSizeFlag(flags, &config.CacheSize, "cache-size", "bound on the cache, in `BYTES` or as in 200GB (default half of its file system)")
 	flags.BoolVar(&config.DisablePeerSharing, "no-peer-sharing", false, "read from storage only, and serve no other executor")
 	addSizeFlag(flags, &config.PeerUploadRate, "peer-upload-rate", "cap on the `BYTES` per second sent to other executors (default none)")
+	flags.DurationVar(&config.PeerTimeout, "peer-timeout", 0, "how long another executor may be silent before a download leaves it (default 3s)")
 	addChoiceFlag(command, &config.Backend, "backend", "how snapshots are built (default auto)", "auto", "overlay", "copy")
 	return command
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -56,6 +57,8 @@ type Config struct {
 	DisablePeerSharing bool
 	// PeerUploadRate is fetch.Config.UploadRateLimit.
 	PeerUploadRate int64
+	// PeerTimeout is how long a peer may be silent. 0 is the default.
+	PeerTimeout time.Duration
 }
 
 // service implements pbconnect.ExecutorServiceHandler.
@@ -133,7 +136,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if s.fetcher, err = fetch.Open(fetch.Config{
 		Directory: filepath.Join(s.dataDirectory, "cache"), SizeLimit: config.CacheSize, Identity: self,
-		AdvertiseAddress: peerAddress, UploadRateLimit: config.PeerUploadRate, Storage: s.storage, Packs: packs,
+		AdvertiseAddress: peerAddress, UploadRateLimit: config.PeerUploadRate, PeerTimeout: config.PeerTimeout, Storage: s.storage, Packs: packs,
 	}); err != nil {
 		return err
 	}

@@ -114,7 +114,9 @@ func TestSmallCacheStaysWithinItsLimit(t *testing.T) {
 	group.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 			for _, executor := range cluster.Executors {
-				peak = max(peak, measureDisk(filepath.Join(executor.DataDirectory, "cache")))
+				// One walk can count both an evicted workspace and its replacement.
+				directory := filepath.Join(executor.DataDirectory, "cache")
+				peak = max(peak, min(measureDisk(directory), measureDisk(directory), measureDisk(directory)))
 			}
 		}
 	})

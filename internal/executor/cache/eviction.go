@@ -9,7 +9,11 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 )
 
-const minEvictionAge = time.Minute
+const (
+	minEvictionAge = time.Minute
+	// workspaceOverhead is what file sizes omit: the directory, and the last block of each log.
+	workspaceOverhead = 3 * BlockSize
+)
 
 // anyTime is later than every use, also one recorded before the clock stepped back.
 var anyTime = time.Unix(1<<40, 0)
@@ -21,6 +25,9 @@ func (c *Cache) getCapacity() int64 { return c.config.SizeLimit - min(c.config.S
 func (c *Cache) GetUsage() int64 { return c.used.Load() }
 
 func (c *Cache) getExcess(byteCount int64) int64 {
+	c.mutex.Lock()
+	byteCount += int64(len(c.slots)) * workspaceOverhead
+	c.mutex.Unlock()
 	// A write adds to used before it subtracts from reserved, so this order never misses it.
 	reserved := c.reserved.Load()
 	return reserved + c.used.Load() + byteCount - c.getCapacity()
@@ -74,7 +81,7 @@ func (c *Cache) getUnusedBytes() int64 {
 	var total int64
 	for _, s := range c.slots {
 		if s.referenceCount == 0 {
-			total += s.usage.Load()
+			total += s.usage.Load() + workspaceOverhead
 		}
 	}
 	return total

@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
@@ -42,8 +43,10 @@ type Config struct {
 	// It is off (0) because a capped relay slows every executor after it; set it where runs
 	// need guaranteed upload bandwidth. See journal/peer-sharing.md.
 	UploadRateLimit int64
-	Storage         Storage
-	Packs           ChunkReader
+	// PeerTimeout is peer.Config.Timeout.
+	PeerTimeout time.Duration
+	Storage     Storage
+	Packs       ChunkReader
 }
 
 // Fetcher is safe for concurrent use.
@@ -78,6 +81,9 @@ type workspace struct {
 
 // Open opens the cache. It does not use the network.
 func Open(config Config) (*Fetcher, error) {
+	if config.PeerTimeout != 0 && config.PeerTimeout < time.Second {
+		return nil, apierror.New(apierror.InvalidArgument, "peer timeout %v must be at least 1s, which is two heartbeats", config.PeerTimeout)
+	}
 	opened, err := cache.Open(cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit})
 	if err != nil {
 		return nil, err
@@ -86,7 +92,8 @@ func Open(config Config) (*Fetcher, error) {
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	if config.Identity != nil {
 		f.network = peer.NewNetwork(peer.Config{
-			Identity: config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Cache: opened, Cluster: config.Storage,
+			Identity: config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Timeout: config.PeerTimeout,
+			Cache: opened, Cluster: config.Storage,
 		})
 	}
 	return f, nil

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/peer"
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/internal/storage/tracker"
@@ -32,6 +33,8 @@ type swarm struct {
 	// trackers are in the workspace's rendezvous order.
 	trackers  []*server
 	nodeCount int
+	// peerTimeout is too long to expire by accident, unless a test needs it to expire.
+	peerTimeout time.Duration
 }
 
 // server can fail, and can alter what it sends.
@@ -95,7 +98,7 @@ func newSwarm(t *testing.T) *swarm {
 	t.Parallel()
 	authority, err := identity.CreateAuthority(t.TempDir())
 	require.NoError(t, err)
-	s := &swarm{T: t, storage: newStorage(), authority: authority}
+	s := &swarm{T: t, storage: newStorage(), authority: authority, peerTimeout: waitTimeout}
 	s.storage.membership = &pb.Membership{Members: []*pb.Member{{Id: 1}, {Id: 2}}}
 	for _, member := range packclient.RankMembers(s.storage.membership.Members, s.storage.workspaceID.Bytes()) {
 		node := s.newServer(identity.Storage, "a")
@@ -115,6 +118,7 @@ func (s *swarm) addExecutor(zone string, config Config) executor {
 	node := s.newServer(identity.Executor, zone)
 	// The tracker fills in the host. Outgoing connections to the trackers come from the loopback address.
 	config.Identity, config.AdvertiseAddress = node.identity, fmt.Sprint("[::]:", node.listener.Addr().(*net.TCPAddr).Port)
+	config.PeerTimeout = s.peerTimeout
 	f := openFetcher(s, s.storage, config)
 	s.serve(node, f.Handler())
 	s.runInBackground(f.Run)
@@ -226,6 +230,7 @@ func TestChainSurvivesDeadPeers(t *testing.T) {
 
 func TestOnlyTheNextExecutorLeavesAStalledPeer(t *testing.T) {
 	s := newSwarm(t)
+	s.peerTimeout = 8 * time.Second
 	executors, group, g := s.startChain(s.storage.commit(0, 32, 200_000), 5)
 	stall := func(ctx context.Context, _ string, data []byte) []byte { <-ctx.Done(); return data }
 	executors[1].filter.Store(&stall)
@@ -268,6 +273,7 @@ func TestBadHolderCostsTimeOnly(t *testing.T) {
 			s := newSwarm(t)
 			request := s.storage.commit(0, 100, 100_000)
 			test.spoil(s.addHolder(request, test.config))
+			s.peerTimeout = peer.DefaultTimeout
 			require.NoError(t, mountOnce(t.Context(), s.addExecutor("a", Config{}).Fetcher, s.storage, request))
 			require.Greater(t, s.storage.sentBytes.Load(), int64(50*100_000))
 		})

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// trackerTimeout is long because giving up early splits a zone over two trackers, which costs storage one more copy.
-	trackerTimeout = 2 * time.Second
 	// Trackers hear of changes after at least minAnnounceInterval, of transfers each
 	// announceInterval, and that the executor is alive each heartbeatInterval.
 	minAnnounceInterval = 20 * time.Millisecond
@@ -73,7 +71,7 @@ func (n *Network) newCaller() *pb.TrackerCaller {
 func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, call func(context.Context, *trackerState) error) error {
 	err := errors.New("none is known to be up")
 	for _, tracker := range trackers {
-		callCtx, cancel := context.WithTimeout(ctx, trackerTimeout)
+		callCtx, cancel := context.WithTimeout(ctx, n.getShortTimeout())
 		err = call(callCtx, tracker)
 		cancel()
 		if err != nil && ctx.Err() != nil {

@@ -93,7 +93,7 @@ func (n *Network) receiveManifest(ctx context.Context, source *pb.PeerSource, re
 	var generation manifest.Generation
 	buffer := pool.Get(2 * chunk.MaxSize)
 	defer pool.Put(buffer)
-	err := receiveFrames(ctx, func(ctx context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error) {
+	err := n.receiveFrames(ctx, func(ctx context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error) {
 		return n.getPeer(source).ReadPeerManifest(ctx, request)
 	}, func(frame *pb.PeerFrame, _ time.Duration) error {
 		if generation = max(generation, manifest.Generation(frame.GetGeneration())); len(frame.GetData()) == 0 {
@@ -200,7 +200,7 @@ func (d *Download) readFromSource(ctx context.Context, source *pb.PeerSource, ra
 						request.Hashes = append(request.Hashes, ref.Hash[:]...)
 					}
 				}
-				monitor := &rateMonitor{enabled: abandonIfSlow, streamCount: streamCount, ownRate: n.downloadRate.Load()}
+				monitor := &rateMonitor{enabled: abandonIfSlow, window: n.getShortTimeout(), streamCount: streamCount, ownRate: n.downloadRate.Load()}
 				if err := n.receiveChunks(ctx, source, request, requested, monitor, deliver); err != nil {
 					return err
 				}
@@ -217,7 +217,7 @@ func (n *Network) receiveChunks(ctx context.Context, source *pb.PeerSource, requ
 	}
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.SetLimit(workersPerStream)
-	err := receiveFrames(workerCtx, func(ctx context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error) {
+	err := n.receiveFrames(workerCtx, func(ctx context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error) {
 		return n.getPeer(source).ReadPeerChunks(ctx, request)
 	}, func(frame *pb.PeerFrame, waited time.Duration) error {
 		if len(frame.GetData()) == 0 {

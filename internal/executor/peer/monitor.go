@@ -15,12 +15,10 @@ import (
 // In a chain, one fault slows every executor after it. These rules make only the next one
 // change its source: a source that waits for its own says so, and is given much longer.
 const (
-	// silenceTimeout bounds the wait for any frame, and dataTimeout for one that is not a heartbeat.
-	silenceTimeout = 3 * time.Second
-	dataTimeout    = 15 * time.Second
-	// A source with a backlog is slow if, over rateWindow, it sends less than the expected
+	// Config.Timeout bounds the wait for any frame, and dataTimeoutFactor times that for one that is not a heartbeat.
+	dataTimeoutFactor = 5
+	// A source with a backlog is slow if, over a window, it sends less than the expected
 	// rate divided by slowFactor and would need more than maxRemainingTime for the rest.
-	rateWindow       = 2 * time.Second
 	slowFactor       = 8
 	minExpectedRate  = 2 << 20
 	maxRemainingTime = 5 * time.Second
@@ -33,9 +31,10 @@ var (
 
 // receiveFrames passes each frame to handle, with how long it was waited for. Time spent
 // in handle counts against no timeout.
-func receiveFrames(ctx context.Context, open func(context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error), handle func(*pb.PeerFrame, time.Duration) error) error {
+func (n *Network) receiveFrames(ctx context.Context, open func(context.Context) (*connect.ServerStreamForClient[pb.PeerFrame], error), handle func(*pb.PeerFrame, time.Duration) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	silenceTimeout, dataTimeout := n.config.Timeout, dataTimeoutFactor*n.config.Timeout
 	timer := time.AfterFunc(silenceTimeout, func() { cancel(fmt.Errorf("%w: no frame for %v", errStalled, silenceTimeout)) })
 	defer timer.Stop()
 	stream, err := open(ctx)
@@ -68,6 +67,7 @@ func receiveFrames(ctx context.Context, open func(context.Context) (*connect.Ser
 // rateMonitor detects a slow source on one of streamCount streams.
 type rateMonitor struct {
 	enabled        bool
+	window         time.Duration
 	streamCount    int
 	ownRate        int64
 	remainingBytes int64
@@ -80,7 +80,7 @@ type rateMonitor struct {
 func (m *rateMonitor) observe(frame *pb.PeerFrame, byteCount int64, waited time.Duration) error {
 	m.remainingBytes -= byteCount
 	m.windowBytes, m.windowTime = m.windowBytes+byteCount, m.windowTime+waited
-	if !frame.GetStarved() && m.windowTime < rateWindow {
+	if !frame.GetStarved() && m.windowTime < m.window {
 		return nil
 	}
 	rate := float64(m.windowBytes) / m.windowTime.Seconds()

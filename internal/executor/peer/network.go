@@ -5,11 +5,13 @@
 package peer
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -27,6 +29,8 @@ import (
 )
 
 const (
+	// DefaultTimeout is long, because giving up early on a peer or a tracker can cost storage one more copy.
+	DefaultTimeout = 3 * time.Second
 	// maxUploadCount bounds the streams that an executor serves. A refused peer asks for another source.
 	maxUploadCount = 32
 	// frameCacheLength bounds the recently received frames that are relayed without compressing them again.
@@ -51,8 +55,10 @@ type Config struct {
 	Address string
 	// UploadRateLimit caps the bytes per second sent to peers. 0 is no cap.
 	UploadRateLimit int64
-	Cache           *cache.Cache
-	Cluster         packclient.Cluster
+	// Timeout is how long a peer may be silent. The default is DefaultTimeout.
+	Timeout time.Duration
+	Cache   *cache.Cache
+	Cluster packclient.Cluster
 }
 
 // Network is an executor's connection to the trackers and to its peers.
@@ -77,6 +83,7 @@ type Network struct {
 // NewNetwork returns a Network. Run keeps the trackers informed.
 func NewNetwork(config Config) *Network {
 	frames, _ := lru.New[chunk.Hash, []byte](frameCacheLength) // It fails only for a length below 1.
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	limit := rate.Inf
 	if config.UploadRateLimit > 0 {
 		limit = rate.Limit(config.UploadRateLimit)
@@ -88,6 +95,9 @@ func NewNetwork(config Config) *Network {
 		transfers: make(map[id.Workspace]*transfer), trackers: make(map[string]*trackerState),
 	}
 }
+
+// getShortTimeout bounds a tracker request, and is the window over which a peer's rate is judged.
+func (n *Network) getShortTimeout() time.Duration { return n.config.Timeout * 2 / 3 }
 
 // withoutCompression keeps Connect from compressing frames a second time.
 var withoutCompression = connect.WithCompressMinBytes(math.MaxInt32)

@@ -21,7 +21,7 @@ func TestRateMonitor(t *testing.T) {
 		"a source that waits for its own":             {&pb.PeerFrame{DownloadRate: 10 << 20, Starved: true}, 1 << 30, false},
 		"nearly done":                                 {&pb.PeerFrame{DownloadRate: 10 << 20}, 5 << 20, false},
 	} {
-		monitor := &rateMonitor{enabled: true, streamCount: 1, remainingBytes: test.remainingBytes}
+		monitor := &rateMonitor{enabled: true, window: 2 * time.Second, streamCount: 1, remainingBytes: test.remainingBytes}
 		var err error
 		for frameCount := 0; frameCount < 16 && err == nil; frameCount++ {
 			err = monitor.observe(test.frame, 256<<10, 250*time.Millisecond)
