@@ -25,7 +25,7 @@ const (
 	// Storage is read by concurrent readers, in batches sized to take about batchDuration each.
 	// More bytes in flight would only delay the first ones, which peers and lazy reads wait for.
 	minReaderCount    = 4
-	maxReaderCount    = 12
+	maxReaderCount    = 8
 	bytesPerReader    = 16 << 20
 	batchDuration     = 200 * time.Millisecond
 	minBatchBytes     = 2 << 20
@@ -237,8 +237,17 @@ func (d *download) takeBatch(position int, byteCount int64) ([]chunk.Ref, int) {
 	return batch, position
 }
 
+// readBatch repeats a batch that storage refused or did not serve for as long as other batches arrive.
 func (d *download) readBatch(ctx context.Context, batch []chunk.Ref) error {
-	return d.workspace.fetcher.config.Packs.ReadChunks(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
+	for {
+		doneBytes := d.doneBytes.Load()
+		err := d.workspace.fetcher.config.Packs.ReadChunks(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
+		isTransient := apierror.HasCode(err, apierror.Busy) || apierror.HasCode(err, apierror.Unavailable)
+		if !isTransient || ctx.Err() != nil || d.doneBytes.Load() == doneBytes {
+			return err
+		}
+		batch = slices.DeleteFunc(slices.Clone(batch), func(ref chunk.Ref) bool { return d.workspace.HasChunk(ref.Hash) })
+	}
 }
 
 // readFromStorage runs each reader once around the list. In a large download they

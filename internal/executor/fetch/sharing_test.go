@@ -242,6 +242,24 @@ func TestOnlyTheNextExecutorLeavesAStalledPeer(t *testing.T) {
 	}
 }
 
+func TestOnlySourceGetsANewConnectionAfterAStall(t *testing.T) {
+	s := newSwarm(t)
+	request := s.storage.commit(0, 32, 200_000)
+	holder := s.addHolder(request, Config{})
+	var hasStalled atomic.Bool
+	stallOnce := func(ctx context.Context, _ string, data []byte) []byte {
+		if holder.sentBytes.Load() > 2<<20 && !hasStalled.Swap(true) {
+			<-ctx.Done()
+		}
+		return data
+	}
+	holder.filter.Store(&stallOnce)
+	s.peerTimeout = 8 * time.Second
+	require.NoError(t, mountOnce(t.Context(), s.addExecutor("a", Config{}).Fetcher, s.storage, request))
+	require.True(t, hasStalled.Load())
+	require.Zero(t, s.storage.sentBytes.Load())
+}
+
 func TestBadHolderCostsTimeOnly(t *testing.T) {
 	flipLargeWrites := func(method string) func(executor) {
 		return func(holder executor) {

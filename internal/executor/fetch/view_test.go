@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -103,6 +104,28 @@ func TestMountFailsClosed(t *testing.T) {
 	require.True(t, apierror.HasCode(mountOnce(t.Context(), f, storage, second), apierror.Unavailable))
 	storage.setBeforeChunk(nil)
 	require.NoError(t, mountOnce(t.Context(), f, storage, second))
+}
+
+func TestOverloadFailsNoDownloadThatProgresses(t *testing.T) {
+	storage := newStorage()
+	f, request := openFetcher(t, storage, Config{}), storage.commit(0, 20, 1000)
+	var chunkCount atomic.Int64
+	storage.setBeforeChunk(func(context.Context, chunk.Ref) error {
+		if chunkCount.Add(1)%3 == 0 {
+			return apierror.New(apierror.Busy, "storage is overloaded")
+		}
+		return nil
+	})
+	require.NoError(t, mountOnce(t.Context(), f, storage, request))
+	require.EqualValues(t, 20*1000, storage.sentBytes.Load())
+}
+
+func TestLargeDownloadFetchesEachChunkOnce(t *testing.T) {
+	storage := newStorage()
+	request := storage.commit(0, 700, 100_000)
+	require.Greater(t, storage.trees[1].TotalBytes(), int64(minScatteredBytes))
+	require.NoError(t, mountOnce(t.Context(), openFetcher(t, storage, Config{}), storage, request))
+	require.EqualValues(t, 700*100_000, storage.sentBytes.Load())
 }
 
 func TestRecoveryUsesTheNetworkOnlyForWhatWasLost(t *testing.T) {

@@ -136,6 +136,7 @@ func (d *Download) ReadChunks(ctx context.Context, refs []chunk.Ref, deliver pac
 		if failure, ok := errors.AsType[deliveryError](err); ok {
 			return failure.error
 		}
+		requestedCount := len(refs)
 		refs = slices.DeleteFunc(refs, func(ref chunk.Ref) bool { return d.workspace.HasChunk(ref.Hash) })
 		if len(refs) == 0 || ctx.Err() != nil {
 			return ctx.Err()
@@ -157,6 +158,11 @@ func (d *Download) ReadChunks(ctx context.Context, refs []chunk.Ref, deliver pac
 		}
 		if wasCurrent {
 			t.findSource(ctx, failed)
+		}
+		// A congested link can stall a connection to a healthy peer. If the alternative is one more
+		// copy from storage, a peer that was delivering gets a new connection.
+		if errors.Is(err, errStalled) && len(refs) < requestedCount {
+			t.restoreSource(source)
 		}
 	}
 }

@@ -173,6 +173,15 @@ func (t *transfer) dropSource(source *pb.PeerSource) bool {
 	return true
 }
 
+// restoreSource makes a dropped source the current one again, unless there is another.
+func (t *transfer) restoreSource(source *pb.PeerSource) {
+	t.network.mutex.Lock()
+	defer t.network.mutex.Unlock()
+	if t.source == nil {
+		t.source = source
+	}
+}
+
 // waitForTransfer blocks a peer's request of the given rank while this executor may still gain
 // something for it: the manifest, or else the chunks of the downloads that are running now.
 func (n *Network) waitForTransfer(ctx context.Context, workspaceID id.Workspace, rank uint64, forManifest bool) {
