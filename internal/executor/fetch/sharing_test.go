@@ -313,3 +313,19 @@ func TestMountsAndLocateSurviveTheTrackers(t *testing.T) {
 	s.trackers[1].dead.Store(true)
 	require.NoError(t, mountOnce(t.Context(), observer.Fetcher, s.storage, request))
 }
+
+func TestSilentTrackerIsLeftBeforeItsTimeout(t *testing.T) {
+	s := newSwarm(t)
+	e := s.addExecutor("a", Config{})
+	stall := func(ctx context.Context, path string, data []byte) []byte {
+		if strings.HasSuffix(path, "ListHolders") {
+			<-ctx.Done()
+		}
+		return data
+	}
+	s.trackers[0].filter.Store(&stall)
+	ctx, cancel := context.WithTimeout(t.Context(), s.peerTimeout*2/3-time.Second)
+	defer cancel()
+	_, err := e.Locate(ctx, s.storage.workspaceID)
+	require.NoError(t, err)
+}

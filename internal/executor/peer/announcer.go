@@ -70,10 +70,15 @@ func (n *Network) newCaller() *pb.TrackerCaller {
 // callTracker calls trackers in order until one answers.
 func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, call func(context.Context, *trackerState) error) error {
 	err := errors.New("none is known to be up")
-	for _, tracker := range trackers {
+	for index, tracker := range trackers {
 		callCtx, cancel := context.WithTimeout(ctx, n.getShortTimeout())
+		var probe sync.WaitGroup
+		if index+1 < len(trackers) {
+			probe.Go(func() { n.cancelIfSilent(callCtx, cancel, trackers[index+1]) })
+		}
 		err = call(callCtx, tracker)
 		cancel()
+		probe.Wait()
 		if err != nil && ctx.Err() != nil {
 			break
 		}
@@ -89,6 +94,27 @@ func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, cal
 		}
 	}
 	return apierror.New(apierror.Unavailable, "no tracker answered: %w", err)
+}
+
+// cancelIfSilent cancels a call early if the next tracker answers a probe many times faster. The
+// probe tells one silent node from general overload, in which changing trackers would split a zone.
+func (n *Network) cancelIfSilent(ctx context.Context, cancel context.CancelFunc, next *trackerState) {
+	sleep := func(duration time.Duration) bool {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+		return ctx.Err() == nil
+	}
+	const minProbeRatio = 20
+	if !sleep(n.config.Timeout / 30) {
+		return
+	}
+	start := time.Now()
+	_, err := next.client.ListHolders(ctx, &pb.ListHoldersRequest{WorkspaceId: id.Workspace{}.Bytes()})
+	if err == nil && sleep(max(n.config.Timeout/10, minProbeRatio*time.Since(start))) {
+		cancel()
+	}
 }
 
 func (n *Network) requestAnnounce() {
