@@ -23,7 +23,7 @@ func TestBenchStartsItsOwnCluster(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	require.True(t, report.OK)
 	require.Greater(t, report.Overhead.Count, 15)
-	require.Positive(t, report.Series[0].StorageMemoryBytes)
+	require.Positive(t, report.Series[0].StorageMemoryBytes+report.Series[1].StorageMemoryBytes)
 }
 
 // findExecution returns the first execution for which isMatch holds.

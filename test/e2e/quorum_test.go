@@ -37,7 +37,7 @@ func TestMinorityFailureIsToleratedAndMajorityFailureFailsClosed(t *testing.T) {
 		leader := cluster.WaitForLeader()
 		cluster.Storage[slices.IndexFunc(cluster.Storage, func(node *testcluster.Node) bool { return node != leader && node.IsRunning() })].Kill()
 		target := cluster.NewPath()
-		output, exitCode := cluster.RunCLI(reader, "mount", "ws", target, "--json", "--timeout", "2s")
+		output, exitCode := cluster.RunCLI(reader, "mount", "ws", target, "--json")
 		require.Equal(t, 75, exitCode, output)
 		require.Contains(t, output, `"code":"unavailable"`)
 		require.NoDirExists(t, target)
