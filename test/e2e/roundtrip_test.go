@@ -65,3 +65,18 @@ func TestCommittedTreeRoundTrips(t *testing.T) {
 		}
 	})
 }
+
+func TestRevertedFileKeepsItsNewModificationTime(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		cluster := testcluster.Start(t, testcluster.Config{Backend: backend})
+		source := cluster.NewDirectory()
+		writeFile(t, source, "file", "original")
+		cluster.Create("ws", source)
+		mount := cluster.Mount(cluster.Executors[0], "ws", client.MountOptions{})
+		for _, content := range []string{"edited", "original"} {
+			writeFile(t, mount.Path, "file", content)
+			require.True(t, commitMount(t, cluster.Executors[0], mount).Changed)
+		}
+		require.NoError(t, tree.Compare(mount.Path, cluster.Mount(cluster.Executors[1], "ws", client.MountOptions{}).Path))
+	})
+}

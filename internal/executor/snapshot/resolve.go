@@ -14,6 +14,8 @@ import (
 type resolver struct {
 	*workers
 	base manifest.Tree
+	// saved is CaptureOptions.Saved.
+	saved *manifest.Tree
 
 	mutex   sync.Mutex
 	changes []manifest.Entry
@@ -112,7 +114,7 @@ func (r *resolver) findOrigin(n *node, parentOrigin origin) origin {
 
 // setEntry records what is at a path and below it. n and lower apply to a directory.
 func (r *resolver) setEntry(entry manifest.Entry, n *node, lower origin) error {
-	if before := r.base.Get(entry.Path); !before.HasSameContent(entry) {
+	if before := r.base.Get(entry.Path); !before.HasSameContent(entry) || r.isRevert(before, entry) {
 		if err := entry.Validate(); err != nil {
 			return err
 		}
@@ -129,4 +131,10 @@ func (r *resolver) setEntry(entry manifest.Entry, n *node, lower origin) error {
 		return nil
 	}
 	return r.resolveDirectory(n, entry.Path, lower)
+}
+
+// isRevert reports whether entry brings back the base's content after another one was saved.
+// That is a change, so it keeps its own modification time.
+func (r *resolver) isRevert(base, entry manifest.Entry) bool {
+	return r.saved != nil && base.ModifiedNanos != entry.ModifiedNanos && !r.saved.Get(entry.Path).HasSameContent(entry)
 }

@@ -157,7 +157,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	if err != nil {
 		return nil, err
 	}
-	resolver := resolver{workers: w, base: s.baseTree}
+	resolver := resolver{workers: w, base: s.baseTree, saved: options.Saved}
 	tree, err := resolver.resolveRoot(root, s.IsUpper)
 	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
 		err = s.checkClosed(w, root, tree, options.Saved)
