@@ -188,7 +188,7 @@ func (s *suite) sleepRandomly(minimum, maximum time.Duration) {
 // It goes through shuffled copies of kinds, so that even a short run has most of them.
 func (s *suite) injectFaults(kinds []fault, maxHoldTime time.Duration, isDone func() bool) {
 	var queue []fault
-	for !isDone() && !s.t.Failed() && s.history.CountViolations() == 0 {
+	for !isDone() && !s.hasGivenUp() {
 		var heals []func()
 		for range 1 + s.random.IntN(3) {
 			if len(queue) == 0 {
@@ -220,6 +220,9 @@ func (s *suite) injectFaults(kinds []fault, maxHoldTime time.Duration, isDone fu
 	}
 }
 
+// hasGivenUp lets a long run go on after a few violations, so that it can find others.
+func (s *suite) hasGivenUp() bool { return s.t.Failed() || s.history.CountViolations() >= 8 }
+
 func joinNames(nodes []*node) string {
 	var names []string
 	for _, n := range nodes {
@@ -250,7 +253,7 @@ func (s *suite) waitForRecovery() {
 	readyTime, seenCount := s.history.GetTime(), len(s.history.ListOperations())
 	for _, executor := range s.cluster.Executors {
 		testcluster.WaitUntil(s.t, executor.Name+" commits", func() bool {
-			return s.t.Failed() || s.history.CountViolations() > 0 || slices.ContainsFunc(s.history.ListOperations()[seenCount:], func(o *history.Operation) bool {
+			return s.hasGivenUp() || slices.ContainsFunc(s.history.ListOperations()[seenCount:], func(o *history.Operation) bool {
 				return o.Executor == executor.Name && o.Kind == history.Commit && o.Outcome == history.Succeeded && o.Calls[0].Start > start && len(o.Edits) > 0
 			})
 		})
@@ -264,7 +267,7 @@ func (s *suite) checkHistory() error {
 	s.stopWorkers()
 	s.logEvent("%d faults: %v", s.countFaults(), s.faultCounts)
 	s.logEvent("operations: %v", s.history.CountOutcomes())
-	if s.t.Failed() || s.history.CountViolations() > 0 {
+	if s.hasGivenUp() {
 		return s.history.Check()
 	}
 	for _, executor := range s.cluster.Executors {

@@ -112,7 +112,9 @@ func (s *Session) isLost() bool { return s.Executor.lossCount.Load() != s.lossCo
 func (s *Session) reportFailure(action string, err error) bool {
 	wasFull := s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
 	isLazyFailure := slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENOTCONN, syscall.ECONNABORTED, syscall.ESTALE}, getErrno(err))
-	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !errors.Is(err, syscall.ENOSPC)) {
+	// overlayfs gives EXDEV for a rename whose redirect it cannot store.
+	isSpaceFailure := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EXDEV)
+	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !isSpaceFailure) {
 		s.History.AddViolation("%s in mount %q (lazy=%v) of %q on %s, after %q: %w", action, s.path, s.isLazy, s.workspace, s.Executor.Name, s.edits, err)
 	}
 	return false
