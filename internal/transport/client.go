@@ -40,7 +40,13 @@ func WithRequestID(ctx context.Context, requestID string) context.Context {
 
 // NewClient returns a client for servers that have serverRole, at "https://" + address.
 func NewClient(self *identity.Identity, serverRole identity.Role) *http.Client {
+	var gate dialGate
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		finish, err := gate.admitDial(ctx, address)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
+		}
+		defer finish()
 		config, err := self.NewClientConfig(serverRole)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
@@ -52,9 +58,9 @@ func NewClient(self *identity.Identity, serverRole identity.Role) *http.Client {
 		}
 		return connection, nil
 	}
-	return &http.Client{Transport: versionSender{&http.Transport{
+	return &http.Client{Transport: versionSender{requestContextSender{&http.Transport{
 		DialTLSContext: dial, MaxIdleConnsPerHost: maxIdlePerHost, IdleConnTimeout: clientIdleTimeout, DisableCompression: true,
-	}}}
+	}}}}
 }
 
 func setUnacknowledgedTimeout(_, _ string, connection syscall.RawConn) error {

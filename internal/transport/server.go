@@ -52,7 +52,7 @@ func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go reportExpiry(ctx, self)
-	return ServeHTTP(ctx, tls.NewListener(listener, self.NewServerConfig()), &http.Server{
+	return ServeHTTP(ctx, tls.NewListener(limitAcceptRate(listener), self.NewServerConfig()), &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if checkVersion(writer, request) {
 				peer := identity.GetSubject(request.TLS.PeerCertificates[0])

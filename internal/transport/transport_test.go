@@ -83,7 +83,7 @@ func TestTrust(t *testing.T) {
 	for _, certificate := range []tls.Certificate{{}, foreignConfig.Certificates[0]} {
 		config := config.Clone()
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
-		_, err = getBody(&http.Client{Transport: versionSender{&http.Transport{TLSClientConfig: config}}}, url)
+		_, err = getBody(&http.Client{Transport: versionSender{requestContextSender{&http.Transport{TLSClientConfig: config}}}}, url)
 		require.Error(t, err, "a missing or foreign client certificate")
 	}
 }

@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// A TLS handshake costs a server far more than a request, and HTTP/1.1 opens a connection for each
+// request that finds none idle. Without the two limits in this file, a slow server attracts
+// handshakes until Raft misses its heartbeats. See journal/scale.md.
+const (
+	acceptRatePerCore = 250
+	acceptBurst       = 256
+	// slowDialAge is the age of a pending dial at which further dials to its address wait for it.
+	slowDialAge = 100 * time.Millisecond
+)
+
+// rateLimitedListener leaves connections beyond its rate in the kernel's backlog.
+type rateLimitedListener struct {
+	net.Listener
+	limiter *rate.Limiter
+}
+
+func limitAcceptRate(listener net.Listener) net.Listener {
+	return rateLimitedListener{listener, rate.NewLimiter(rate.Limit(acceptRatePerCore*runtime.GOMAXPROCS(0)), acceptBurst)}
+}
+
+func (l rateLimitedListener) Accept() (net.Conn, error) {
+	time.Sleep(l.limiter.Reserve().Delay())
+	return l.Listener.Accept()
+}
+
+type requestContextKey struct{}
+
+// requestContextSender passes a request's context to the dial function, whose own context outlives the request.
+type requestContextSender struct{ *http.Transport }
+
+func (s requestContextSender) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	return s.Transport.RoundTrip(request.WithContext(context.WithValue(request.Context(), requestContextKey{}, ctx)))
+}
+
+type pendingDial struct {
+	start time.Time
+	done  chan struct{}
+}
+
+// dialGate admits parallel dials to an address only while that address completes them quickly.
+type dialGate struct {
+	// pending maps an address to the *pendingDial by which it is judged.
+	pending sync.Map
+}
+
+// admitDial returns the function to call when the dial ends. It fails if the request of dialContext ends first.
+func (g *dialGate) admitDial(dialContext context.Context, address string) (finish func(), err error) {
+	ctx, _ := dialContext.Value(requestContextKey{}).(context.Context)
+	for {
+		value, isLoaded := g.pending.LoadOrStore(address, &pendingDial{time.Now(), make(chan struct{})})
+		dial, _ := value.(*pendingDial)
+		if !isLoaded {
+			return func() { g.pending.Delete(address); close(dial.done) }, nil
+		}
+		if time.Since(dial.start) < slowDialAge {
+			return func() {}, nil
+		}
+		select {
+		case <-dial.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
