@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,6 +19,14 @@ type replica struct {
 	*consensus.Node
 	nodeID uint64
 	client *storageclient.Client
+	// cachedClock spares each status poll a database snapshot, whose mutex the log's writes need too.
+	cachedClock atomic.Pointer[indexedClock]
+}
+
+// indexedClock is a log clock that was read at or after appliedIndex.
+type indexedClock struct {
+	appliedIndex uint64
+	clock        int64
 }
 
 // GetMembership returns the applied membership.
@@ -33,7 +42,14 @@ func (r *replica) GetBootID() uint64 {
 
 // GetClock returns the applied log clock, or 0 if the state cannot be read.
 func (r *replica) GetClock() int64 {
-	clock, _ := queryState(r, (*state.View).GetClock)
+	appliedIndex := r.Status().AppliedIndex
+	if cached := r.cachedClock.Load(); cached != nil && cached.appliedIndex == appliedIndex {
+		return cached.clock
+	}
+	clock, err := queryState(r, (*state.View).GetClock)
+	if err == nil {
+		r.cachedClock.Store(&indexedClock{appliedIndex, clock})
+	}
 	return clock
 }
 

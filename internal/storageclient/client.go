@@ -35,8 +35,8 @@ var withoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
 type node struct {
 	member *pb.Member
 	api    pbconnect.StorageServiceClient
-	// suspectUntil is guarded by Client.mutex.
-	suspectUntil time.Time
+	// suspectUntil and nextPollAt are guarded by Client.mutex.
+	suspectUntil, nextPollAt time.Time
 }
 
 // Client is safe for concurrent use.

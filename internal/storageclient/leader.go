@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -16,6 +17,9 @@ import (
 const (
 	minPollInterval = 50 * time.Millisecond
 	maxPollInterval = time.Second
+	pollTimeout     = 5 * time.Second
+	// pollDelayFactor times a poll's latency passes before the same node is polled again.
+	pollDelayFactor = 8
 )
 
 var errLeaderChanged = errors.New("the leader changed")
@@ -131,22 +135,27 @@ func (c *Client) watchLeader(ctx context.Context, target *node) error {
 }
 
 // pollLeader asks a random node for its status in the background, at most once per interval.
-// It avoids the excluded node unless that is the only one.
+// It avoids the excluded node unless that is the only one. A node has one poll outstanding
+// at most, and is polled less often the slower it answers.
 func (c *Client) pollLeader(ctx context.Context, excluded *node, interval time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.Since(c.leader.polledAt) < interval {
+	start := time.Now()
+	candidates := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
+		return n == excluded && len(c.nodes) > 1 || start.Before(n.nextPollAt)
+	})
+	if start.Sub(c.leader.polledAt) < interval || len(candidates) == 0 {
 		return
 	}
-	c.leader.polledAt = time.Now()
-	target := c.nodes[rand.IntN(len(c.nodes))]
-	for target == excluded && len(c.nodes) > 1 {
-		target = c.nodes[rand.IntN(len(c.nodes))]
-	}
+	target := candidates[rand.IntN(len(candidates))]
+	c.leader.polledAt, target.nextPollAt = start, start.Add(pollTimeout)
 	go func() {
 		// Cancelling the poll with its call would close a pooled connection.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 		defer cancel()
 		_, _ = c.getNodeStatus(ctx, target.api) // The next poll asks another node.
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		target.nextPollAt = time.Now().Add(min(pollDelayFactor*time.Since(start), maxPollInterval))
 	}()
 }
