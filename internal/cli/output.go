@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -18,9 +17,9 @@ import (
 func (a *app) printResult(value any, printText func(out *textWriter)) error {
 	a.progress.clear()
 	if a.json {
-		return writeJSON(value)
+		return a.writeJSON(value)
 	}
-	buffer := bufio.NewWriter(os.Stdout)
+	buffer := bufio.NewWriter(a.stdout)
 	out := &textWriter{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
 	printText(out)
 	_ = out.table.Flush() // buffer keeps the error.
@@ -76,10 +75,10 @@ func formatPath(path string) string {
 	return path
 }
 
-func writeJSON(value any) error {
+func (a *app) writeJSON(value any) error {
 	data, err := encodeJSON(value)
 	if err == nil {
-		_, err = os.Stdout.Write(data)
+		_, err = a.stdout.Write(data)
 	}
 	return err
 }
