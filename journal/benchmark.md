@@ -22,3 +22,9 @@ and a test holds the trace to its shape, including about 1,500 runs open on the 
 
 A rerun skips the run's idle time. A real agent would work again and meet the same chance of a conflict, so reruns
 per 1,000 runs is a lower bound, and is reported beside the latency.
+
+## The generator's own cost
+
+On an 8-core AMD EPYC VM that also ran five storage nodes and 20 executors, with 15,000 workspaces of 100 kB, 111 runs/s of 10 s
+and about 1,100 runs open: playing 8,739 runs took 58 s of CPU time, or 6.7 ms a run, including the runs' own file operations. Creating the
+workspaces took 118 s, and the check 17 s. No answer was wrong. That machine was saturated (load average 38), and p99 was 562 ms.

@@ -1,0 +1,87 @@
+# Checking the promises from outside
+
+The simulator covers consensus and the state machine. It cannot see the executor, the kernel, the pack store or the retry
+paths between them, and a client sees only their sum. So a second suite records what clients send and get back on real
+processes under faults, and checks the record with a model that shares no code with the product.
+
+## Decisions
+
+**The oracle for file operations is a plain directory.** An in-memory file system would have to restate `rename(2)`,
+`link(2)` and their errors, and its bugs would look like the product's. Instead each edit goes to the mount and to a plain copy,
+and the errno must agree. A commit's intended content comes from the copy, so a damaged cache cannot
+make a wrong commit look right. The fault-free property test is the same workload and checker, run sequentially.
+
+**Linearizability for the head, replay for content.** Generations are unique, so the order of commits is known and
+content needs no search. Porcupine checks only a counter: 5 ms for a history of 2,545 operations. Listings are slices of
+interned entries, 8 bytes a path, so a long history stays in memory.
+
+**The verdict has three values.** The model says that a commit must be refused, may be, or must not be. "May" covers two cases
+that the rules leave open: both sides reach the same new directory in different ways, and `--require-head` after a generation without changes.
+A refusal is valid only if some head between the mount's base and the reply justifies it.
+
+| need | rejected | chosen |
+| --- | --- | --- |
+| partitions | Packet filters need root, and dropping one direction stalls TCP in both, so it is no one-way partition for messages. | A proxy per node that holds bytes by sender and receiver. It finds the sender from the socket's inode. The price: `connect` to a dead node succeeds and then closes, so the failover benchmark uses no proxy for kills. |
+| power loss | `SIGKILL` keeps the page cache, so it cannot find a missing fsync. | An ext4 per node on a loop device, shut down without a flush. |
+| full disk | `RLIMIT_FSIZE` gives `EFBIG`, not `ENOSPC`. | `fallocate` on that ext4. |
+| clock steps | Go does not call libc, and time namespaces do not shift the wall clock. | A build overlay of package `time`. It does not move file timestamps, which the kernel sets. It recompiles everything (20 to 95 s here), so only long runs use it. |
+
+## Bugs that it found in the product
+
+1. **A full disk ended the executor.** The mount store checked for free space before new work, but a run can fill the disk between
+   that check and the write, and Pebble exits after a failed log write. Seen 9 s into a run, in its seventh fault. The write now waits
+   for space. While it waits, requests that need the store wait too, `unmount` included.
+2. **A revert was saved with the base's old modification time.** A capture reused the base's entry when the content was
+   equal, which is right for a first commit. If an earlier commit of the mount had changed or deleted the path, the revert went back
+   in time, and a build tool would take it for unchanged. It showed as one symbolic link with the wrong time among 1,100 files.
+3. **Closing a file of a lazy mount needed the daemon.** With the executor paused, the suite's own `exec` hung, because the child
+   closed inherited descriptors and each close was a FUSE request. By the time this was diagnosed, the lazy layer already answered that request with `ENOSYS`.
+
+It missed one: the last name of some large directories could not be looked up (`erofs-last-name.md`), and the workload's directories had
+about 13 entries. Staged commits now vary their directories from 28 to 1,100 files.
+
+## Where the suite itself was wrong
+
+| symptom | cause | change |
+| --- | --- | --- |
+| 154 content violations in the first run | The checker changed the operation that it judged. | Fixed in the checker. |
+| "missed conflict in a rebase" | The model applied the commit rule, under which change-then-revert conflicts. A rebase is a three-way merge of content, and must work after its base was collected. | The model compares content for a rebase. That is exact in both directions: it now also reports a rebase that is refused for a reverted path. |
+| `ESTALE` from a lazy mount | overlayfs reports a dead FUSE layer that way too. It is a loud failure, as promised. | Accepted for lazy mounts only. |
+| `EXDEV` from `rename` | The disk was full, and overlayfs could not store the redirect. | Accepted only if the disk was full during the mount's life. |
+| total outage at 111 runs/s behind the proxies | Each new connection scanned every node's descriptors. Slow connections made clients open more. | One scan serves all waiting connections. |
+| a run ended after 16 minutes and 289 faults, unchecked | `cp` of a killed executor's disk raced with runs, which write without it. | The copy excludes edits. |
+
+One more run stalled for two minutes when it was pinned to two cores of a machine with a load average above 200. Its own goroutines,
+which include the proxies, were runnable but not running. The suite needs CPU time of its own.
+
+## The checks can fail
+
+`-mutants` builds four binaries with one line changed, and gives each at least six faults.
+
+| mutant | first report |
+| --- | --- |
+| no conflict check for existing paths | "P3: missed conflict", among 76 violations |
+| preconditions always fail | "P3: false conflict", among 9 |
+| recorded results are ignored | "no client was told of generation 30": a merged append was applied twice |
+| the log is not synced | after two power losses of the cluster, the workspaces no longer exist |
+
+The simulator has the mutants of the recovery rule. Unit tests falsify a valid history in 13 ways, and a test falsifies benchmark records in five.
+
+## Failover
+
+`BenchmarkFailover` at commit ba18786, on an otherwise idle 8-core AMD EPYC VM: five storage nodes, five executors, 111 runs/s, five runs each.
+Poisson arrivals alone leave gaps of about 75 ms, so smaller ones cannot be seen.
+
+| event | longest interval without an accepted commit, ms | p99 per run, ms | failed calls |
+| --- | --- | --- | --- |
+| none | 64, 66, 74, 76, 78 | 64 to 236 | 0 |
+| leader killed | 67, 71, 73, 75, 75 | 61 to 79 | 0 |
+| leader paused | 411, 415, 418, 433, 442 | 2,754 to 2,780 | 0 |
+| leader cut off | 433, 445, 447, 482, 490 | 2,751 to 2,951 | 0 |
+| follower killed | 65, 68, 72, 84, 84 | 131 to 232 | 0 |
+| rolling restart | 69, 70, 80, 107, 111 | 186 to 390 | 0 |
+
+Three earlier runs of "leader killed" gave 69, 76 and 131 ms. On a machine with a load average above 100, single runs gave 286 ms (killed) and 880 ms (paused).
+
+A silent node costs the slowest runs far more than the election does. The sum of two timeouts matches the 2.75 s: `locate` waits 0.72 s for the tracker on that
+node, and the resulting cold mount waits 2 s more for it. That explanation comes from reading the code, not from a trace.
