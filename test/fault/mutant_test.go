@@ -21,7 +21,7 @@ func TestSuiteFindsDeliberateBugs(t *testing.T) {
 		{"no-conflict-check", "state/delta.go", "if head.generation > base {", "if head.generation > base && !old.Exists() {", "pause-storage", "P3: missed conflict"},
 		{"false-conflict", "state/delta.go", "if changed > base {", `if changed > base || path != "" {`, "pause-storage", "P3: (false conflict|the conflict)"},
 		{"no-result-record", "state/request.go", "record != nil {", "record != nil && false {", "drop-replies", "I5: no client was told"},
-		{"no-log-fsync", "consensus/store/log.go", "s.log.ApplyNoSyncWait(batch, pebble.Sync); err != nil {", "s.log.Apply(batch, pebble.NoSync); true {", "power-loss-cluster", "P[124]: |does not exist"},
+		{"no-log-fsync", "consensus/store/log.go", "s.log.ApplyNoSyncWait(batch, pebble.Sync); err != nil {", "s.log.Apply(batch, pebble.NoSync); true {", "power-loss-cluster", `P[124]: |workspace .* does not exist`},
 	} {
 		t.Run(mutant.name, func(t *testing.T) {
 			if mutant.faultPattern == "power-loss-cluster" {

@@ -110,7 +110,8 @@ func (s *suite) prepareNode(n *node) {
 		s.disks[n] = attachDisk(s.t, n)
 	}
 	if n.Client != nil {
-		s.executors[n] = &workload.Executor{Name: n.Name, Client: n.Client}
+		s.executors[n] = &workload.Executor{Name: n.Name, Client: n.Client, HasOutages: true}
+		n.OnShutdown = s.executors[n].ToggleShutdown
 	}
 }
 

@@ -29,9 +29,11 @@ type Node struct {
 	// Client is nil for a storage node.
 	Client *client.Client
 	// MayExit allows the node to exit unasked, as it does after a failed write. Kill and Stop reset it.
-	MayExit   bool
-	t         testing.TB
-	isStarted bool
+	MayExit bool
+	// OnShutdown, if set, is called before Kill or Stop sends its signal, and again after the process has exited.
+	OnShutdown func()
+	t          testing.TB
+	isStarted  bool
 }
 
 // Start starts the node unless it is running, and does not wait for it.
@@ -73,6 +75,10 @@ func (n *Node) endProcess(end func(context.Context) error) {
 	n.t.Helper()
 	n.checkAlive()
 	n.isStarted, n.MayExit = false, false
+	if n.OnShutdown != nil {
+		n.OnShutdown()
+		defer n.OnShutdown()
+	}
 	// The test's context has ended when clean-up functions run.
 	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout)
 	defer cancel()

@@ -12,12 +12,16 @@ import (
 type Executor struct {
 	Name   string
 	Client *client.Client
+	// HasOutages is set if storage may be unreachable, which makes reads of a lazy mount fail with EIO.
+	HasOutages bool
 	// files is held shared while a session uses its mount, and exclusively while a fault changes the executor's files.
 	files sync.RWMutex
 	// damageCount counts the faults that change the bytes under mounts, and lossCount those that also lose their changes.
 	damageCount, lossCount atomic.Int64
 	// spaceEpoch is odd while the disk is full.
 	spaceEpoch atomic.Int64
+	// shutdownEpoch is odd while the process is being ended.
+	shutdownEpoch atomic.Int64
 }
 
 // RunExclusively runs action while no session reads or edits a mount.
@@ -46,3 +50,6 @@ func (e *Executor) LoseMounts(fault func()) {
 
 // ToggleFullDisk is called before the disk fills up, and again after it has space.
 func (e *Executor) ToggleFullDisk() { e.spaceEpoch.Add(1) }
+
+// ToggleShutdown is called before the process is ended, and again after it has exited.
+func (e *Executor) ToggleShutdown() { e.shutdownEpoch.Add(1) }

@@ -82,6 +82,7 @@ type Session struct {
 	workspace, path, reference         string
 	isLazy                             bool
 	damageCount, lossCount, spaceEpoch int64
+	shutdownEpoch                      int64
 	edits                              []string
 	journalTail                        string
 	commitCount                        int
@@ -111,7 +112,9 @@ func (s *Session) isLost() bool { return s.Executor.lossCount.Load() != s.lossCo
 // reportFailure records err as a violation, unless the mount's kind or a fault explains it. It returns false.
 func (s *Session) reportFailure(action string, err error) bool {
 	wasFull := s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
-	isLazyFailure := slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENOTCONN, syscall.ECONNABORTED, syscall.ESTALE}, getErrno(err))
+	wasShutDown := s.shutdownEpoch%2 == 1 || s.Executor.shutdownEpoch.Load() != s.shutdownEpoch
+	isLazyFailure := s.Executor.HasOutages && errors.Is(err, syscall.EIO) ||
+		wasShutDown && slices.Contains([]syscall.Errno{syscall.ENOTCONN, syscall.ECONNABORTED, syscall.ESTALE}, getErrno(err))
 	// overlayfs gives EXDEV for a rename whose redirect it cannot store.
 	isSpaceFailure := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EXDEV)
 	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !isSpaceFailure) {
@@ -139,6 +142,7 @@ func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGene
 	s.Executor.files.RLock()
 	defer s.Executor.files.RUnlock()
 	s.damageCount, s.lossCount, s.spaceEpoch = s.Executor.damageCount.Load(), s.Executor.lossCount.Load(), s.Executor.spaceEpoch.Load()
+	s.shutdownEpoch = s.Executor.shutdownEpoch.Load()
 	operation := s.newOperation(history.Mount)
 	defer s.History.AddOperation(operation)
 	err := s.runCall(ctx, operation, func(ctx context.Context) error {
