@@ -147,7 +147,8 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 
 func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m *mount, next *instance) ([]*pb.SkippedPath, error) {
 	capture, err := s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{})
+		// Excluded paths are carried over too.
+		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{Saved: m.ledger.AddCaptureOptions(snapshot.CaptureOptions{}).Saved})
 	})(ctx)
 	if err != nil {
 		return nil, err

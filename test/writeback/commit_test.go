@@ -23,10 +23,40 @@ func TestCommit(t *testing.T) {
 			"repeated commits": testRepeatedCommits, "conflict message": testConflictMessage, "preconditions": testPreconditions,
 			"only new chunks are uploaded": testUploadedBytes, "staged commit": testStagedCommit, "request IDs": testRequestIDs,
 			"excluded paths": testExcludedPaths, "history": testHistory, "bad input": testBadInput,
+			"reverted file": testRevertedFile, "read-only mount": testReadOnlyMount,
 		} {
 			t.Run(name, func(t *testing.T) { test(t, cluster) })
 		}
 	})
+}
+
+// With the base's modification time, make would take what was built from the edit as up to date.
+func testRevertedFile(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "echo 1 > a; touch -d @1000 a")
+	r := w.mount(0, "echo 2 > a")
+	r.commit(plain)
+	require.EqualValues(t, 3, r.execute("echo 1 > a; touch -d @3000 a").commit(plain).Generation)
+	require.False(t, r.commit(plain).Changed)
+	other := w.mount(1, `test "$(stat -c %Y a)" = 3000; echo 2 > a`)
+	other.commit(plain)
+	_, err := other.execute("echo 1 > a; touch -d @4000 a").client.Rebase(t.Context(), other.Path, client.RebaseOptions{})
+	require.NoError(t, err)
+	other.execute(`test "$(stat -c %Y a)" = 4000`)
+}
+
+func testReadOnlyMount(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "echo 1 > a")
+	executor := cluster.Executors[0].Client
+	mount, err := executor.Mount(t.Context(), w.name, cluster.NewPath(), client.MountOptions{ReadOnly: true})
+	require.NoError(t, err)
+	// Only the copy backend allows the write.
+	isWritten := os.WriteFile(filepath.Join(mount.Path, "a"), []byte("2\n"), 0o644) == nil
+	if _, err = executor.Commit(t.Context(), mount.Path, plain); isWritten {
+		requireCode(t, err, client.ErrPermissionDenied)
+	} else {
+		require.NoError(t, err)
+	}
+	require.Equal(t, files{"a": "1\n"}, w.readHead())
 }
 
 func testRepeatedCommits(t *testing.T, cluster *testcluster.Cluster) {

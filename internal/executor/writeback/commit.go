@@ -88,6 +88,11 @@ func (l *Ledger) commitCapture(ctx context.Context, request *pb.CommitRequest, c
 	if len(c.changes) == 0 {
 		return c.finishUnchanged(ctx, &proposal{})
 	}
+	// The copy backend cannot prevent the writes.
+	if l.record.GetReadOnly() {
+		return nil, apierror.New(apierror.PermissionDenied, "%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
+			l.record.GetDirectory(), c.changes[0].after.Path)
+	}
 	if err := l.checkBase(c.changes); err != nil {
 		return nil, err
 	}
