@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/bits"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/chunk"
 )
@@ -20,7 +21,8 @@ func (e Entry) ComputeDigest() Digest {
 	if !e.Exists() {
 		return Digest{}
 	}
-	data := make([]byte, 0, 64+len(e.Path)+len(e.Target)+len(e.Chunks)*chunk.HashSize)
+	data := make([]byte, 0, 256) // A constant capacity stays on the stack, and fits most entries.
+	data = slices.Grow(data, 64+len(e.Path)+len(e.Target)+len(e.Chunks)*chunk.HashSize)
 	for _, field := range [...]int64{int64(e.Kind), int64(e.Mode), e.Size, e.ModifiedNanos, int64(len(e.Path)), int64(len(e.Target))} {
 		data = binary.AppendVarint(data, field)
 	}
@@ -29,6 +31,20 @@ func (e Entry) ComputeDigest() Digest {
 		data = append(data, e.Chunks[i][:]...)
 	}
 	return Digest(chunk.ComputeHash(data))
+}
+
+// sumDigests returns the digest of a manifest that has entries. It hashes a long list in parallel.
+func sumDigests(entries []Entry) (sum Digest) {
+	const maxSerialCount = 4096
+	if len(entries) > maxSerialCount {
+		firstHalf := make(chan Digest, 1)
+		go func() { firstHalf <- sumDigests(entries[:len(entries)/2]) }()
+		return sumDigests(entries[len(entries)/2:]).Add(<-firstHalf)
+	}
+	for _, entry := range entries {
+		sum = sum.Add(entry.ComputeDigest())
+	}
+	return sum
 }
 
 // Add returns the digest of the union of two disjoint sets of entries.

@@ -161,11 +161,12 @@ func (t *Tree) addToTotals(entry Entry) {
 // buildSorted builds a subtree in linear time by keeping its right spine on a stack.
 func (t *Tree) buildSorted(entries []Entry) *node {
 	var spine []*node
+	t.digest = t.digest.Add(sumDigests(entries))
 	for _, entry := range entries {
 		if !entry.Exists() {
 			continue
 		}
-		t.addToTotals(entry)
+		t.entryCount, t.totalBytes = t.entryCount+1, t.totalBytes+entry.Size
 		n := newNode(entry)
 		for len(spine) > 0 && n.isAbove(spine[len(spine)-1]) {
 			n.left, spine = spine[len(spine)-1], spine[:len(spine)-1]

@@ -124,3 +124,16 @@ func FuzzFromProto(f *testing.F) {
 		}
 	})
 }
+
+func TestLargeTreeHasTheSumOfItsDigests(t *testing.T) {
+	var entries []Entry
+	var expected Digest
+	for index := range 20_001 {
+		entry := Entry{Path: fmt.Sprintf("%06d", index), Kind: Directory, Mode: 0o755}
+		if index%7 == 0 {
+			entry = Entry{Path: entry.Path}
+		}
+		entries, expected = append(entries, entry), expected.Add(entry.ComputeDigest())
+	}
+	require.Equal(t, expected, Tree{}.Apply(entries).Digest())
+}

@@ -13,6 +13,8 @@ import (
 
 const (
 	manifestPageLength = 2048
+	// typicalEntryBytes sizes the buffer of a large record in advance.
+	typicalEntryBytes = 128
 	// minPruneWeight is how many changes a workspace accumulates before its old trees are dropped.
 	minPruneWeight = 2048
 )
@@ -27,6 +29,7 @@ type treeChange struct {
 func (c treeChange) encode(data []byte) ([]byte, int) {
 	record := &pb.CacheManifestRecord{Generation: uint64(c.generation), ParentGeneration: uint64(c.parentGeneration)}
 	changeCount := 0
+	data = slices.Grow(data, max(0, c.tree.Len()-c.parent.Len())*typicalEntryBytes)
 	for _, entry := range manifest.Diff(c.parent, c.tree) {
 		if changeCount++; len(record.Entries) == manifestPageLength {
 			data, record.Entries = appendRecord(data, record), record.Entries[:0]

@@ -136,8 +136,11 @@ func (w *Workspace) HasChunk(hash chunk.Hash) bool {
 func (w *Workspace) ListMissing(tree manifest.Tree) []chunk.Ref {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	var missing []chunk.Ref
-	listed := make(map[chunk.Hash]struct{})
+	expectedCount := 0
+	if len(w.index) == 0 {
+		expectedCount = tree.Len()
+	}
+	missing, listed := slices.Grow([]chunk.Ref(nil), expectedCount), make(map[chunk.Hash]struct{}, expectedCount)
 	for ref := range w.findMissing(tree) {
 		if _, repeated := listed[ref.Hash]; !repeated {
 			listed[ref.Hash], missing = struct{}{}, append(missing, ref)

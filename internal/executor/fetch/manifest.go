@@ -1,11 +1,13 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -18,6 +20,9 @@ import (
 
 // maxInlineBytes bounds the chunks that come with a difference, which saves a round trip.
 const maxInlineBytes = 256 << 10
+
+// parseBatchLength is the number of entries that one goroutine validates.
+const parseBatchLength = 8192
 
 var (
 	errDigestMismatch = errors.New("the manifest does not match its digest")
@@ -150,11 +155,18 @@ func countPage(page *pb.ManifestPage) {
 
 func parseEntries(page *pb.ManifestPage) ([]manifest.Entry, error) {
 	entries := make([]manifest.Entry, len(page.GetEntries()))
-	for i, message := range page.GetEntries() {
-		var err error
-		if entries[i], err = manifest.FromProto(message); err != nil {
-			return nil, fmt.Errorf("%w: %v", errDigestMismatch, err.Error())
+	parseBatch := func(start int) (err error) {
+		for i := start; i < min(start+parseBatchLength, len(entries)) && err == nil; i++ {
+			entries[i], err = manifest.FromProto(page.GetEntries()[i])
 		}
+		return err
+	}
+	var group errgroup.Group
+	for start := parseBatchLength; start < len(entries); start += parseBatchLength {
+		group.Go(func() error { return parseBatch(start) })
+	}
+	if err := cmp.Or(parseBatch(0), group.Wait()); err != nil {
+		return nil, fmt.Errorf("%w: %v", errDigestMismatch, err.Error())
 	}
 	return entries, nil
 }

@@ -83,7 +83,11 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 		f.startTask(func() { defer w.release(); w.FlushManifests() })
 	}
 	if request.Lazy {
+		// Both steps take O(workspace) on a cold cache.
+		var flush sync.WaitGroup
+		flush.Go(o.FlushManifests)
 		err = o.startCompletion(view)
+		flush.Wait()
 	} else {
 		err = o.completeView(ctx, view, view.Attach)
 		o.shared.Close()
@@ -165,6 +169,9 @@ func (o *operation) startCompletion(view *View) error {
 	o.retain()
 	o.fetcher.startTask(func() {
 		defer o.release()
+		for _, d := range downloads {
+			d.getPositions() // The first read would have to build this index.
+		}
 		_ = waitForDownloads(ctx, view.Generation(), downloads) // The loop below repeats what failed.
 		o.shared.Close()
 		policy := backoff.NewExponentialBackOff()
