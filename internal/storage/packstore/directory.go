@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
@@ -24,6 +25,9 @@ const (
 	temporarySuffix = ".tmp"
 	// writebackInterval bounds an upload's dirty pages, which would otherwise delay the log's fsyncs.
 	writebackInterval = 1 << 20
+	// minUncachedSize is the size from which a written shard leaves the page cache. The next shard of an
+	// import then reuses its pages, and the import does not evict the packs that runs read.
+	minUncachedSize = pack.MaxSize / 2
 	// The headroom is the disk space that only the log and the state may use: a twentieth of the disk, within these limits.
 	minHeadroom = 16 << 20
 	maxHeadroom = 2 << 30
@@ -165,6 +169,9 @@ func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source 
 	err = file.Sync()
 	if err != nil && !errors.Is(err, syscall.ENOSPC) { // Delayed allocation reports a full disk here, for this file only.
 		d.fail(fmt.Errorf("fsync %q: %w", path, err))
+	}
+	if header.GetFileSize() >= minUncachedSize {
+		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // It is only advice.
 	}
 	return err
 }
