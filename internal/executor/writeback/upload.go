@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -59,6 +60,8 @@ type uploader struct {
 
 	encoded  map[chunk.Hash][]byte
 	uploaded map[chunk.Hash]*packSet
+	// uploadedMutex orders the writes of overlapping slices to uploaded.
+	uploadedMutex sync.Mutex
 	// stageID is the last stage, which the session holds until releaseStage.
 	stageID id.Stage
 }
@@ -217,10 +220,40 @@ func (u *uploader) uploadSlice(ctx context.Context, missing []missingChunk, seed
 	}
 	uploadedBytes.Add(float64(byteCount))
 	set := &packSet{packs: packs}
+	u.uploadedMutex.Lock()
+	defer u.uploadedMutex.Unlock()
 	for _, ref := range refs {
 		u.uploaded[ref.Hash] = set
 	}
 	return packs, nil
+}
+
+// stagePart is a part of a delta that can be staged once isUploaded is closed.
+type stagePart struct {
+	*pb.Delta
+	isUploaded chan struct{}
+}
+
+// startSlice uploads the chunks of part in group. It returns when the last one is being read,
+// so that the next slice is compressed while the last packs of this one are sent and synced.
+func (u *uploader) startSlice(ctx context.Context, group *errgroup.Group, part stagePart, missing []missingChunk, seed bool, writes []write, read snapshot.ChunkReader) {
+	reading, endReading := context.WithCancel(ctx)
+	var readCount atomic.Int64
+	group.Go(func() error {
+		defer endReading()
+		packs, err := u.uploadSlice(ctx, missing, seed, writes, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+			if readCount.Add(1) == int64(len(missing)) {
+				endReading()
+			}
+			return read(ctx, entry, index, buffer)
+		})
+		if err == nil {
+			part.Packs = append(part.Packs, packs...)
+			close(part.isUploaded)
+		}
+		return err
+	})
+	<-reading.Done()
 }
 
 // stageDelta uploads the missing chunks in slices, and meanwhile stages the changes whose chunks are complete.
@@ -229,20 +262,20 @@ func (u *uploader) stageDelta(ctx context.Context, delta *pb.Delta, missing []mi
 	u.session.Hold(u.stageID)
 	progress.From(ctx).Begin("upload", missingBytes)
 	group, ctx := errgroup.WithContext(ctx)
-	parts := make(chan *pb.Delta, 1)
+	parts := make(chan stagePart, 1)
 	group.Go(func() error {
 		defer close(parts)
-		for part, start := (&pb.Delta{Packs: delta.GetPacks()}), 0; start < len(writes); part = (&pb.Delta{}) {
+		for packs, start := delta.GetPacks(), 0; start < len(writes); packs = nil {
+			part := stagePart{&pb.Delta{Packs: packs}, make(chan struct{})}
 			count, byteCount := 0, 0
 			for ; count < len(missing) && byteCount+missing[count].ref.Size <= uploadSliceBytes; count++ {
 				byteCount += missing[count].ref.Size
 			}
 			if count > 0 {
-				packs, err := u.uploadSlice(ctx, missing[:count], missingBytes <= maxSeedBytes, writes, read)
-				if err != nil {
-					return err
-				}
-				part.Packs, missing = append(part.Packs, packs...), missing[count:]
+				u.startSlice(ctx, group, part, missing[:count], missingBytes <= maxSeedBytes, writes, read)
+				missing = missing[count:]
+			} else {
+				close(part.isUploaded)
 			}
 			end := len(writes)
 			if len(missing) > 0 {
@@ -260,6 +293,11 @@ func (u *uploader) stageDelta(ctx context.Context, delta *pb.Delta, missing []mi
 	payload := &pb.Payload{StageId: u.stageID.Bytes()}
 	group.Go(func() error {
 		for part := range parts {
+			select {
+			case <-part.isUploaded:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
 			for packs, changes := part.GetPacks(), part.GetChanges(); len(packs)+len(changes) > 0; payload.BatchCount++ {
 				count := countBatchChanges(changes)
 				stage := &pb.StageDelta{
