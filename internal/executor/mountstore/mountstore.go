@@ -18,6 +18,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pebblefs"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -92,7 +93,7 @@ type Update struct {
 
 // Open opens or creates the store, and locks directory against other processes.
 func Open(filesystem vfs.FS, directory string) (*Store, error) {
-	waiting := vfs.OnDiskFull(filesystem, func() { waitForSpace(filesystem, directory) })
+	waiting := vfs.OnDiskFull(pebblefs.OrderMarkers(filesystem), func() { waitForSpace(filesystem, directory) })
 	database, err := pebble.Open(directory, &pebble.Options{FS: waiting, Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
 	if err != nil {
 		return nil, fmt.Errorf("open the mount store %q: %w", directory, err)

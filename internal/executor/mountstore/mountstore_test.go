@@ -2,7 +2,9 @@ package mountstore
 
 import (
 	"flag"
+	"math/rand/v2"
 	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -61,6 +63,31 @@ func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
 	content, err := store.GetContent(mountID, "notes\xff")
 	require.NoError(t, err)
 	require.Nil(t, content)
+}
+
+// Each start writes a new manifest and then a marker that names it.
+func TestPowerLossDuringAStartKeepsTheMounts(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	store, err := Open(filesystem, "state")
+	require.NoError(t, err)
+	require.NoError(t, store.Add(id.New[id.Mount](), &pb.LocalMount{Generation: 3}))
+	require.NoError(t, store.Close())
+
+	var images []*vfs.MemFS
+	openStore(t, errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRemove && strings.Contains(operation.Path, "marker.manifest.") {
+			for seed := range uint64(32) {
+				images = append(images, filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, 0))}))
+			}
+		}
+		return nil
+	})), "state")
+	require.NotEmpty(t, images)
+	for _, image := range images {
+		mounts, err := openStore(t, image, "state").Load()
+		require.NoError(t, err)
+		require.Len(t, mounts, 1)
+	}
 }
 
 // fullDisk has no space until it was asked for its usage a number of times.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/pebblefs"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -148,7 +149,7 @@ func (s *Store) DiscardDownload() error {
 	if err := s.fs.RemoveAll(s.fs.PathJoin(s.directory, "download")); err != nil {
 		return err
 	}
-	return syncDirectory(s.fs, s.directory)
+	return pebblefs.SyncDirectory(s.fs, s.directory)
 }
 
 // InstallDownload durably replaces the state by the complete download. Open views keep the old state.

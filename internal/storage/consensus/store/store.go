@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/pebblefs"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -79,27 +80,6 @@ func isDamage(err error) bool {
 	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"))
 }
 
-// orderedFS syncs a directory before Pebble creates a marker in it. Pebble does not, so a power loss
-// could keep a marker and lose the manifest that it names.
-type orderedFS struct{ vfs.FS }
-
-func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
-		if err := syncDirectory(fs, fs.PathDir(name)); err != nil {
-			return nil, err
-		}
-	}
-	return fs.FS.Create(name, category)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func (s *Store) openDatabases(options Options) (err error) {
 	logOptions := s.newPebbleOptions(options)
 	logOptions.MemTableSize = 32 << 20
@@ -131,7 +111,7 @@ func (s *Store) openDatabases(options Options) (err error) {
 
 func (s *Store) newPebbleOptions(options Options) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS: orderedFS{s.fs}, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
+		FS: pebblefs.OrderMarkers(s.fs), FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
 		MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100, MaxOpenFiles: 4096,
 		EventListener: &pebble.EventListener{
 			BackgroundError: options.OnFailure,
