@@ -22,6 +22,10 @@ func (c Credentials) run(function func() error) error {
 	if c.UID == 0 || int(c.UID) == os.Geteuid() {
 		return function() // The executor's own permissions do not exceed the caller's.
 	}
+	if os.Geteuid() != 0 {
+		// The kernel suspends CAP_DAC_OVERRIDE and its like only when the file system user ID changes from 0.
+		return apierror.New(apierror.PermissionDenied, "an executor with user ID %d cannot act for user ID %d", os.Geteuid(), c.UID)
+	}
 	ownGroups, err := unix.Getgroups()
 	if err != nil {
 		return fmt.Errorf("get groups: %w", err)

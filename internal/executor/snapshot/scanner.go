@@ -79,7 +79,8 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 func CaptureDirectory(ctx context.Context, directory string, caller Credentials) (*Capture, error) {
 	var root int
 	err := caller.run(func() (err error) {
-		root, err = unix.Open(directory, directoryFlags|unix.O_CLOEXEC, 0)
+		// The thread keeps CAP_SYS_PTRACE, so a link in /proc would lead the caller into any process's directories.
+		root, err = unix.Openat2(unix.AT_FDCWD, directory, &unix.OpenHow{Flags: directoryFlags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
 		return err
 	})
 	if err != nil {
