@@ -7,6 +7,7 @@ package backup
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"path"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/manifest"
 	"github.com/quillfern/snapws/internal/objectstore"
 	"github.com/quillfern/snapws/internal/pack"
@@ -52,6 +54,12 @@ var (
 		return decoder
 	})
 )
+
+// isBackupObject reports whether name has the form of a page's or a pack's. prune deletes no other object.
+func isBackupObject(name string) bool {
+	value, err := hex.DecodeString(path.Base(name))
+	return err == nil && (isPage(name) && len(value) == chunk.HashSize || !isPage(name) && len(value) == id.Size)
+}
 
 func getPageName(encoded []byte) string  { return pageKind + "/" + chunk.ComputeHash(encoded).String() }
 func getPackName(record *pb.Pack) string { return fmt.Sprintf("%s/%x", packKind, record.GetId()) }
@@ -120,7 +128,9 @@ func listObjects(ctx context.Context, store objectstore.Store) (map[string]bool,
 			return nil, err
 		}
 		for _, name := range names {
-			objects[name] = true
+			if isBackupObject(name) {
+				objects[name] = true
+			}
 		}
 	}
 	return objects, nil

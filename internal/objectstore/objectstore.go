@@ -62,7 +62,7 @@ func (d directory) List(_ context.Context, kind string) ([]string, error) {
 	}
 	var names []string
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), ".") { // An unfinished Put.
+		if !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") { // A leading dot marks an unfinished Put.
 			names = append(names, kind+"/"+entry.Name())
 		}
 	}

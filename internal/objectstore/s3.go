@@ -28,6 +28,9 @@ func openBucket(location string) (Store, error) {
 	if err != nil || endpoint.Host == "" || endpoint.Scheme != "https" && endpoint.Scheme != "http" {
 		return nil, apierror.New(apierror.InvalidArgument, "set AWS_ENDPOINT_URL to the http or https URL of the S3 service")
 	}
+	if strings.Trim(endpoint.Path, "/") != "" {
+		return nil, apierror.New(apierror.InvalidArgument, "AWS_ENDPOINT_URL has the path %q; give only the host there, and the bucket and prefix in the location", endpoint.Path)
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION")})
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
@@ -71,7 +74,10 @@ func (b bucket) List(ctx context.Context, kind string) ([]string, error) {
 		if object.Err != nil {
 			return nil, b.convertError(kind, object.Err)
 		}
-		names = append(names, kind+"/"+path.Base(object.Key))
+		// The listing includes common prefixes, and the empty objects with which other tools mark a directory.
+		if !strings.HasSuffix(object.Key, "/") {
+			names = append(names, kind+"/"+path.Base(object.Key))
+		}
 	}
 	slices.Sort(names)
 	return names, ctx.Err() // The iterator ends silently when ctx does.
