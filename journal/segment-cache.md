@@ -60,3 +60,9 @@ code salvages a damaged segment: after one flipped byte, one chunk is fetched.
 With 300 workspaces of 1 MB and a limit of 30 MB, the largest size sampled under the benchmark's traffic was 29.3 MB
 (`go test ./test/fanout -run SmallCache -v`). Manifests and logs grow without a reservation, inside a headroom of 1/32 of the limit; a manifest
 larger than that can exceed the limit until the next reservation or background pass, within a second.
+
+## Memory
+
+The targets are under 1 GB during a 3 GB mount and under 100 MB idle. `go test ./test/fanout -run - -bench Memory` gave a peak of 290 MB, and missed
+the second: 222 MB after 20 s idle, with 680,000 entries in 301 workspaces. The overlay backend's cached layers keep the trees that the cache has unloaded.
+With `prefetch` in place of the mounts, on 32 cores, it was 112 MB. A second collection, which frees pooled buffers, was added after these runs and not measured.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -49,6 +50,7 @@ func (c *Cache) Run(ctx context.Context) {
 		case now := <-ticker.C:
 			idle := c.maintain(now)
 			if idle && !wasIdle {
+				runtime.GC() // Pooled buffers survive one collection.
 				debug.FreeOSMemory()
 			}
 			wasIdle = idle
