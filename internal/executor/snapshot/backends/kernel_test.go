@@ -115,3 +115,12 @@ func TestLinkSwappedInAtTheTargetPath(t *testing.T) {
 		require.NoError(f, tree.CompareListings(before, f.scan(outside)))
 	})
 }
+
+// The kernel stacks at most two file systems, and a sandbox may need the second.
+func TestLazyMountCanBeALowerLayer(t *testing.T) {
+	f := newFixture(t, variantLazy)
+	mount, nested := f.mount(f.createBase("echo 1 >file")), f.createSource("")
+	// A child process makes the calls, because they reach this process's FUSE server.
+	output := f.runScript("/", fmt.Sprintf("mount -t overlay -o lowerdir=%s:%s nested %s; cat %[3]s/file", mount.Target, f.createSource(""), nested))
+	require.Equal(t, "1\n", output)
+}

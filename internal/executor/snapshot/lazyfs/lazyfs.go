@@ -47,6 +47,8 @@ func Serve(spec snapshot.Spec, createMount func(options []string) (int, error)) 
 	server, err := fuse.NewServer(f, fmt.Sprint("/dev/fd/", device), &fuse.MountOptions{
 		MaxWrite: chunk.MaxSize, MaxBackground: 64, DisableXAttrs: true, DisableSplice: true, EnableSymlinkCaching: true,
 		ExplicitDataCacheControl: true, Logger: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		// Passthrough is unused, and negotiating it would count as one of the kernel's two levels of stacking.
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
 	if err != nil {
 		forgetDevice(f)
