@@ -111,10 +111,13 @@ func (m *merger) newUnresolvedError(ctx context.Context, headGeneration manifest
 		}
 	}
 	head, err := m.readHead(ctx, slices.Compact(slices.Sorted(slices.Values(blamed))))
+	if err != nil {
+		return err
+	}
 	conflicts := make([]*pb.Conflict, len(paths))
 	for index, path := range paths {
 		conflicts[index] = &pb.Conflict{Path: []byte(path), Generation: uint64(headGeneration)}
-		if err == nil && head.entries[blamed[index]].changedGeneration != 0 {
+		if head.entries[blamed[index]].changedGeneration != 0 {
 			entry := head.entries[blamed[index]]
 			conflicts[index].Generation, conflicts[index].Author = uint64(entry.changedGeneration), entry.author
 		}
