@@ -36,6 +36,8 @@ A refusal is valid only if some head between the mount's base and the reply just
    in time, and a build tool would take it for unchanged. It showed as one symbolic link with the wrong time among 1,100 files.
 3. **Closing a file of a lazy mount needed the daemon.** With the executor paused, the suite's own `exec` hung, because the child
    closed inherited descriptors and each close was a FUSE request. By the time this was diagnosed, the lazy layer already answered that request with `ENOSYS`.
+4. **A conflict named the wrong generation.** After an unresolved merge the executor asks storage who changed each path. If that
+   read timed out, it reported the head as the generation that changed it. It now returns the retryable error. Seen once, on two cores under the race detector.
 
 It missed one: the last name of some large directories could not be looked up (`erofs-last-name.md`), and the workload's directories had
 about 13 entries. Staged commits now vary their directories from 28 to 1,100 files.
@@ -84,4 +86,10 @@ Poisson arrivals alone leave gaps of about 75 ms, so smaller ones cannot be seen
 Three earlier runs of "leader killed" gave 69, 76 and 131 ms. On a machine with a load average above 100, single runs gave 286 ms (killed) and 880 ms (paused).
 
 A silent node costs the slowest runs far more than the election does. The sum of two timeouts matches the 2.75 s: `locate` waits 0.72 s for the tracker on that
-node, and the resulting cold mount waits 2 s more for it. That explanation comes from reading the code, not from a trace.
+node, and the resulting cold mount waits 2 s more for it. Commit d76a9f9 then made executors leave a silent tracker after 0.4 s.
+Three more runs each, at 3b198ff on a VM of the same kind, confirm it:
+
+| event | longest interval, ms | p99 per run, ms |
+| --- | --- | --- |
+| leader paused | 395, 429, 448 | 537, 572, 725 |
+| leader cut off | 424, 426, 428 | 583, 611, 642 |
