@@ -96,7 +96,7 @@ func (w *Writer) readChanges(ctx context.Context, request *pb.ReadManifestReques
 	return entries, nil
 }
 
-// newUnresolvedError describes the conflicts that a merger left. Who changed each path is read on a best-effort basis.
+// newUnresolvedError describes the conflicts that a merger left. It fails if it cannot read who changed them.
 func (m *merger) newUnresolvedError(ctx context.Context, headGeneration manifest.Generation, mergeAdvice string) error {
 	paths := sortKeys(m.unresolved)
 	paths = paths[:min(len(paths), MaxReservedPaths)]
