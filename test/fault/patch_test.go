@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"flag"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,8 @@ import (
 
 const clockVariable = "SNAPWS_TEST_CLOCK_FILE"
 
+var clockBinary = flag.String("clock-binary", "", "with -duration, use this binary that an earlier run built, on a machine without the sources")
+
 // replaceOnce returns the content of the file at path with its only occurrence of original replaced.
 func replaceOnce(t testing.TB, path, original, replacement string) string {
 	source, err := os.ReadFile(path)
@@ -24,9 +27,12 @@ func replaceOnce(t testing.TB, path, original, replacement string) string {
 // buildClockBinary returns a snapws whose wall clock is offset by the seconds in the file that clockVariable names.
 // Go reads the clock without libc and a time namespace cannot shift it, so the build replaces part of package time.
 func buildClockBinary(t testing.TB) string {
+	if *clockBinary != "" {
+		return *clockBinary
+	}
 	const original = "sec, nsec, mono := runtimeNow()"
 	directory := filepath.Join(strings.TrimSpace(testcluster.RunTool(t, "go", "env", "GOROOT")), "src", "time")
-	return testcluster.BuildPatchedBinary(t, map[string]string{
+	path := testcluster.BuildPatchedBinary(t, map[string]string{
 		filepath.Join(directory, "time.go"):   replaceOnce(t, filepath.Join(directory, "time.go"), original, original+"; sec += WallOffset.Load()"),
 		filepath.Join(directory, "offset.go"): `package time; import "sync/atomic"; var WallOffset atomic.Int64`,
 		filepath.Join(testcluster.GetModuleRoot(t), "cmd", "snapws", "clock.go"): `package main
@@ -48,4 +54,6 @@ func init() {
 	}()
 }`,
 	})
+	t.Logf("built %s", path)
+	return path
 }
