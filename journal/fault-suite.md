@@ -56,6 +56,23 @@ about 13 entries. Staged commits now vary their directories from 28 to 1,100 fil
 One more run stalled for two minutes when it was pinned to two cores of a machine with a load average above 200. Its own goroutines,
 which include the proxies, were runnable but not running. The suite needs CPU time of its own.
 
+## Runs
+
+All but the last two were on a 32-core machine under heavy foreign load, with the nodes' disk images in memory. A run that ends early gets the checks that clients
+make as they go, but not the replay.
+
+| run | faults | result |
+| --- | --- | --- |
+| 4 min, all kinds | 64 | 2,096 accepted commits; one report, the model's rebase rule |
+| 2 min, executor faults only | 92 | passed, 1,239 accepted commits |
+| 3 min under the race detector | 40 | passed |
+| 30 min, attempts 1 and 2 | 34 and 7 | stopped by `ESTALE` and by bug 1, within 2 min |
+| 30 min, attempt 3 | 289 in 16 min | ended by the `cp` race; no violation or stall until then; no replay |
+| 30 min, attempt 4 | 45 in 2 min | `EXDEV` and bug 2 |
+| 30 min, attempt 5 | 150 in 17 min | killed when another workload exhausted the machine's process IDs; no stall until then; no replay |
+| the short run on two idle cores, four times | 16 or more each | passed |
+| the same under the race detector, twice | 16 or more each | one passed; one found bug 4 |
+
 ## The checks can fail
 
 `-mutants` builds four binaries with one line changed, and gives each at least six faults.
