@@ -13,7 +13,7 @@ this repository. It is a black box: it uses the CLI with `--json` and `cluster.j
 | P4 | Each generation has exactly one commit, in real-time order, and all readers of `log` agree on its digest and message. |
 | P5 | A failed mount exits 75 and leaves nothing. |
 | exit 75, 76 | Each attempt has its own message. That of an exit 75 never appears in `log`. Repeats after 76 apply at most once, and return that generation. |
-| CLI reference | About 1,300 assertions on commands, flags, fields, exit codes, bad input, `--request-id`, `--timeout`, merges, rebase, path rules, leases and limits. They run on overlay, on copy, and as a user without privilege. |
+| CLI reference | About 1,400 assertions on commands, flags, fields, exit codes, bad input, `--request-id`, `--timeout`, merges, rebase, path rules, leases and limits. They run on overlay, on copy, and as a user without privilege. |
 
 ## Method
 
@@ -36,6 +36,9 @@ The machine was shared, at load averages of 40 to 1,000.
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | before the fixes below | 90 s | 27 | 3,206 | 629 | 644 | 85 | 0 |
 | with the first fix of finding 2 | 330 s | 63 | 7,921 | 1,092 | 1,138 | 181 | 0 |
+| with all fixes | 50 s | 18 | 2,896 | 610 | 631 | 98 | 0 |
+
+One more run was void, because another job exhausted the machine's threads and the harness could not start processes.
 
 The harness can fail. Each of these builds was caught in one run of 45 s:
 
