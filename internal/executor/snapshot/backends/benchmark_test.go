@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/manifest"
@@ -129,6 +130,36 @@ func BenchmarkLargeChanges(b *testing.B) {
 		}
 		times.report(b)
 	})
+}
+
+// BenchmarkExtremeShapes appends a byte to a 3 GB file, and to a file below 2,000 directories.
+func BenchmarkExtremeShapes(b *testing.B) {
+	for _, variant := range []string{variantOverlay, variantCopy} {
+		for name, shape := range map[string]struct{ depth, chunkCount int }{"3GB": {0, 3_000_000_000 / chunk.MaxSize}, "deep": {2000, 1}} {
+			b.Run(variant+"/"+name, func(b *testing.B) {
+				f, times := newFixture(b, variant), stepTimes{}
+				base := f.createBase("seq 100000 | head -c 262144 >f")
+				file := base.tree.Get("f")
+				file.Size, file.Chunks = int64(shape.chunkCount)*chunk.MaxSize, slices.Repeat(file.Chunks, shape.chunkCount)
+				var entries []manifest.Entry
+				for range shape.depth {
+					entries = append(entries, manifest.Entry{Path: file.Path, Kind: manifest.Directory, Mode: 0o755})
+					file.Path += "/f"
+				}
+				base.tree = base.tree.Apply(append(entries, file))
+				for b.Loop() {
+					base.workspaceID = id.New[id.Workspace]()
+					var mount testMount
+					times.measure("first-mount", func() { mount = f.mount(base) })
+					times.measure("append", func() { f.runScript(mount.Target, "echo >>"+file.Path) })
+					times.measure("capture", func() { require.Equal(b, file.Size+1, f.capture(mount).Tree.TotalBytes()) })
+					times.measure("capture-again", func() { f.capture(mount) })
+					require.NoError(b, mount.Unmount(b.Context(), nil))
+				}
+				times.report(b)
+			})
+		}
+	}
 }
 
 // BenchmarkRead reads a 2 GB, 80,000-file tree whose chunks are in the page cache, from a plain directory and from fresh mounts.
