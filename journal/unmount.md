@@ -40,6 +40,9 @@ The guess was that fewer syncs would make mounts faster. They made them slower. 
 block is dirty; `recently_deleted` is in the profile. Spreading the private directories over block groups with the top-directory flag gave no gain beyond the noise in eight alternating pairs.
 So the simplest schedule stays, and there is no `volatile` switch. A journaled file system may rank them differently; that was not measured.
 
+The price shows when many executors share one file system: in a test with 1,000 of them, about 6,000 threads waited in these syncs. An executor's unmounts now wait once 64 of its syncs are pending, instead of 128.
+Mounts at first shared that limit through their own background work, and now have a separate one.
+
 ## Crashes
 
 A rebase has one commit point: an extended attribute of the new overlay that names the old one, or the rename of the new copy. At startup the loser is removed.

@@ -63,13 +63,20 @@ type Options struct {
 
 // background runs the work that would otherwise delay a request.
 type background struct {
-	// teardowns wait for the kernel: an RCU grace period, or a sync of the upper file system.
-	teardowns errgroup.Group
-	merges    errgroup.Group
+	// closes wait for an RCU grace period. Mounts start them, so they must not queue behind syncs.
+	closes errgroup.Group
+	// syncs end overlays, and wait for a sync of the upper file system. At the limit, unmounts wait.
+	syncs  errgroup.Group
+	merges errgroup.Group
 }
 
 func (b *background) closeMount(descriptor int) {
-	b.teardowns.Go(func() error { return unix.Close(descriptor) })
+	b.closes.Go(func() error { return unix.Close(descriptor) })
+}
+
+// closeOverlay closes the last descriptor of a writable overlay.
+func (b *background) closeOverlay(descriptor int) {
+	b.syncs.Go(func() error { return unix.Close(descriptor) })
 }
 
 // Backend implements snapshot.Backend.
@@ -103,7 +110,8 @@ func Open(directory string, options Options) (*Backend, error) {
 		return nil, err
 	}
 	b := &Backend{state: state, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
-	b.background.teardowns.SetLimit(256)
+	b.background.closes.SetLimit(256)
+	b.background.syncs.SetLimit(128) // An unmount takes two slots, and one thread.
 	b.background.merges.SetLimit(2)
 	b.layers = newLayerCache(&layerFactory{directory: directory, usesLoopDevices: options.ForceLoopDevices, background: &b.background})
 	b.namespaces, _ = simplelru.NewLRU(maxOwnerCount, func(_ owner, namespace *os.File) { namespace.Close() }) // The size is positive.
@@ -121,12 +129,12 @@ func Open(directory string, options Options) (*Backend, error) {
 		return nil, errors.Join(err, b.Close())
 	}
 	b.evictor.Go(func() {
-		for ticks := time.Tick(time.Minute); ; {
+		for ticks := time.Tick(quietPeriod / 2); ; {
 			select {
 			case <-b.closing:
 				return
 			case now := <-ticks:
-				b.layers.evict(now.Add(-idleTimeout))
+				b.layers.evict(now)
 			}
 		}
 	})
@@ -310,12 +318,12 @@ func (b *Backend) Close() error {
 	close(b.closing)
 	b.evictor.Wait()
 	err := b.background.merges.Wait()
-	b.layers.evict(time.Now().Add(time.Hour))
+	b.layers.evict(time.Now().Add(2 * idleTimeout))
 	b.namespaces.Purge()
 	if b.safeMounts >= 0 {
 		b.background.closeMount(b.safeMounts)
 	}
-	err = errors.Join(err, b.background.teardowns.Wait())
+	err = errors.Join(err, b.background.syncs.Wait(), b.background.closes.Wait())
 	b.state.Close()
 	return err
 }

@@ -17,7 +17,10 @@ const (
 	maxCachedWorkspaces = 1024
 	// maxCachedEntries bounds the trees that layers keep in memory.
 	maxCachedEntries = 2_000_000
-	idleTimeout      = 10 * time.Minute
+	// maxQuietEntries replaces that bound after quietPeriod without any mount.
+	maxQuietEntries = 100_000
+	quietPeriod     = 20 * time.Second
+	idleTimeout     = 10 * time.Minute
 
 	// maxLayerCount keeps the lowerdir option within 255 bytes. It is reached only while merges lag.
 	maxLayerCount = 10
@@ -151,7 +154,7 @@ func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *wo
 		w.lastUse, w.entryCount = time.Now(), entryCount
 		c.mutex.Unlock()
 		if !ok {
-			c.evict(time.Time{})
+			c.evict(time.Now())
 		}
 		if w.mutex.Lock(); !w.isEvicted {
 			return w
@@ -160,17 +163,19 @@ func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *wo
 	}
 }
 
-// evict drops the workspaces that were last used before the given time, and those beyond the bounds.
-func (c *layerCache) evict(usedBefore time.Time) {
+// evict drops the workspaces that are idle or beyond the bounds.
+func (c *layerCache) evict(now time.Time) {
 	c.mutex.Lock()
 	var evicted []*workspaceLayers
-	entryCount := 0
+	entryCount, maxEntries := 0, maxQuietEntries
 	for _, w := range c.workspaces.Values() {
-		entryCount += w.entryCount
+		if entryCount += w.entryCount; now.Sub(w.lastUse) < quietPeriod {
+			maxEntries = maxCachedEntries
+		}
 	}
 	for _, w := range c.workspaces.Values() {
 		count := c.workspaces.Len()
-		if !w.lastUse.Before(usedBefore) && count < maxCachedWorkspaces && (entryCount <= maxCachedEntries || count == 1) {
+		if now.Sub(w.lastUse) < idleTimeout && count < maxCachedWorkspaces && (entryCount <= maxEntries || count == 1) {
 			break
 		}
 		c.workspaces.RemoveOldest()
@@ -191,7 +196,9 @@ func (c *layerCache) retireSegment(path string) {
 	workspaces := c.workspaces.Values()
 	c.mutex.Unlock()
 	for _, w := range workspaces {
-		w.mutex.Lock()
+		if !w.mutex.TryLock() {
+			continue // Eviction must not wait for a build. The workspace's next mount, or its timeout, drops the layer.
+		}
 		if index := slices.IndexFunc(w.stack, func(l *layer) bool { return slices.Contains(l.segments, path) }); index >= 0 {
 			c.replaceLayers(w, index, len(w.stack))
 		}

@@ -35,7 +35,7 @@ func (b *Backend) createOverlayWithChanges(ctx context.Context, spec snapshot.Sp
 		err = os.NewSyscallError("syncfs", unix.Syncfs(directory))
 	}
 	if err != nil {
-		b.background.closeMount(overlay)
+		b.background.closeOverlay(overlay)
 		return -1, err
 	} else if !spec.Lazy {
 		return overlay, nil

@@ -68,7 +68,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 // closeOverlay closes the descriptor of a new overlay, which would keep it busy. After a failure that destroys the overlay.
 func (m *mount) closeOverlay(overlay int, err error) error {
 	if err != nil {
-		m.backend.background.closeMount(overlay)
+		m.backend.background.closeOverlay(overlay)
 		return err
 	}
 	return unix.Close(overlay)

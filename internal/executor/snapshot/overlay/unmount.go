@@ -98,7 +98,7 @@ func (m *mount) freeze() error {
 	var err error
 	pin, remounted := m.pin, make(chan struct{})
 	m.remounted = remounted
-	m.backend.background.teardowns.Go(func() error {
+	m.backend.background.syncs.Go(func() error {
 		defer close(remounted)
 		err = reconfigure(pin, "ro")
 		return nil
@@ -131,7 +131,7 @@ func (m *mount) thaw() error {
 
 func (m *mount) releasePin() {
 	if pin, remounted := m.pin, m.remounted; pin >= 0 {
-		m.backend.background.teardowns.Go(func() error {
+		m.backend.background.syncs.Go(func() error {
 			if remounted != nil {
 				<-remounted
 			}
