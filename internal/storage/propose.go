@@ -51,7 +51,8 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.appendCommand(ctx, command)
+	// A sender that gives up does not take its entry out of the log, so its turn lasts until the entry is applied.
+	result, err := s.appendCommand(context.WithoutCancel(ctx), command)
 	finish()
 	if err != nil {
 		return nil, err
