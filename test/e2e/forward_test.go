@@ -5,6 +5,7 @@ import (
 	"go/build"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,6 +82,11 @@ func TestForwardedCommitWithoutReplyIsUnknown(t *testing.T) {
 	executor := cluster.Executors[0]
 	cluster.Create("notes", "")
 	mount := cluster.Mount(executor, "notes", client.MountOptions{})
+	// A reply that takes long lets the program initialize, so the command is repeated.
+	testcluster.WaitUntil(t, "a status command ends before net/http is initialized", func() bool {
+		output := testcluster.RunTool(t, "env", "GODEBUG=inittrace=1", cluster.Binary, "--socket", executor.Socket, "status", mount.Path)
+		return strings.Contains(output, "no uncommitted changes") && !strings.Contains(output, "init net/http ")
+	})
 	writeFile(t, mount.Path, "file", "text")
 	cluster.Storage[0].Pause()
 	wait := startCommand(t, cluster.Binary, "", executor, "commit", mount.Path)
