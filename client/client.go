@@ -40,22 +40,18 @@ const (
 
 // Client is safe for concurrent use.
 type Client struct {
-	socketPath  string
-	transport   *http.Transport
-	service     pbconnect.ExecutorServiceClient
-	isInProcess bool
+	socketPath string
+	transport  *http.Transport
+	service    pbconnect.ExecutorServiceClient
 }
 
 // New returns a client of the executor at socketPath. It connects on first use.
 func New(socketPath string) *Client {
 	c := &Client{socketPath: socketPath}
 	c.transport = &http.Transport{DialContext: c.dial, MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
-	c.service = newService(c.transport)
+	c.service = pbconnect.NewExecutorServiceClient(httpClient{c.transport}, "http://executor",
+		connect.WithAcceptCompression("gzip", nil, nil))
 	return c
-}
-
-func newService(transport http.RoundTripper) pbconnect.ExecutorServiceClient {
-	return pbconnect.NewExecutorServiceClient(httpClient{transport}, "http://executor", connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // Close closes the idle connections. Mounts are not affected.
@@ -117,7 +113,7 @@ func (e *exchange) isSent() bool {
 	return false
 }
 
-type httpClient struct{ transport http.RoundTripper }
+type httpClient struct{ transport *http.Transport }
 
 func (h httpClient) Do(request *http.Request) (*http.Response, error) {
 	if state, ok := request.Context().Value(exchangeKey{}).(*exchange); ok {
@@ -176,13 +172,10 @@ func call[Request proto.Message, Response any](ctx context.Context, c *Client, l
 		defer poller.Wait()
 		defer cancel()
 	}
-	ctx = context.WithValue(ctx, exchangeKey{}, state)
-	if !c.isInProcess { // An in-process handler would inherit the trace for its own requests.
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: state.recordConnection})
-	}
+	ctx = httptrace.WithClientTrace(context.WithValue(ctx, exchangeKey{}, state), &httptrace.ClientTrace{GotConn: state.recordConnection})
 	response, err := method(ctx, request)
 	if err != nil {
-		return response, c.classifyError(err, c.isInProcess || state.isSent(), lostReplyCode)
+		return response, c.classifyError(err, state.isSent(), lostReplyCode)
 	}
 	return response, nil
 }

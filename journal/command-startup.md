@@ -32,7 +32,9 @@ What remains is flat: about 250 packages initialize in about 5 ms, and the large
 regular expressions of minio-go (0.5 ms), `cpuid` (0.3 ms) and our protobuf descriptors (0.3 ms). The command itself, with building all
 cobra commands and one RPC, is a tenth of the profile.
 
-## Forwarding the command line
+## Forwarding the command line: built, measured and removed
+
+Commit fa0046a has the code that this section describes.
 
 On an idle 8-core virtual machine the start was still most of a step: `snapws version` took 12.7 ms and an empty Go program 2.9 ms,
 while a warm mount through the Go client took 9 ms. `GOGC=off` (12.9 ms) and `GOMAXPROCS=1` (12.1 ms) changed nothing. `perf` put 44% of the
@@ -62,6 +64,11 @@ These rules avoid that:
 
 Two things went wrong. The in-process client's `httptrace` hook travelled in the context to the executor's own storage requests, and crashed it on the
 first mount. And cobra keeps every flag completion in a global map, which would have grown with each forwarded commit; this one was found by reading.
+
+**Why it was removed.** It saved 10 ms of 25 and would have met the targets for a warm mount and a save through the command line. But it needed its own
+HTTP client and string functions instead of the standard library's, and a second call path with detection and a fallback. It sent a commit from
+an `init` function, depended on the order of package initialization, and ran the command-line parser in the root daemon. A supervisor that cares
+about 10 ms can use the Go or Python client, which starts no process and is faster than either.
 
 ## Options not taken
 

@@ -27,13 +27,13 @@ A processor roofline is the profile's time in hashing, compression, TLS and syst
 | import, LARGE | about 3 s of processor; under 3 s of disk | 5.4 to 8.8 s | 5.3 to 5.8 s |
 | cold complete mount, LARGE | about 1.35 s of processor | 2.6 to 3.0 s | 2.2 to 2.8 s |
 | cold lazy mount to first byte, LARGE | about 130 ms: storage's scan (75), the first read (50) | 430 to 560 ms | 320 to 440 ms |
-| warm mount, save | 2.9 ms for a process, and 8 to 9 ms for the call after a `sync` | 25 ms, 24 ms | 15 ms, 15 ms |
+| warm mount, save | 2.9 ms for a process, and 8 to 9 ms for the call after a `sync` | 25 ms, 24 ms | unchanged |
 | one-file commit, Go client | two fsyncs in series and three round trips | 4.9 to 6.6 ms | unchanged |
 | 150 sustained writers | all eight cores are busy | 2,600 to 3,300 a second | unchanged |
 
 ## What gained
 
-**Forwarding the command line to the executor** took 10 ms from each warm mount and save; see [command-startup.md](command-startup.md).
+**Forwarding the command line to the executor** took 10 ms from each warm mount and save, and was removed again for its complexity; see [command-startup.md](command-startup.md).
 
 **Dropping large shards from the page cache after their fsync.** More than half of a storage node's profile during an import was `write`, allocating pages
 for three copies of every pack. One `fadvise` lets the next shard reuse them, without the alignment rules of `O_DIRECT`.

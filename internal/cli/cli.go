@@ -4,7 +4,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"os/signal"
 	"slices"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/runner"
 )
@@ -27,17 +25,12 @@ type app struct {
 	// accepted is set once the command line has been parsed. Any error before that is a usage error.
 	accepted bool
 	progress progressBar
-
-	stdout, stderr io.Writer
-	// localExecutor and workingDirectory are set for a command that runs inside the executor.
-	localExecutor    *client.Client
-	workingDirectory string
 }
 
 // Main runs the command in os.Args, and returns its exit code.
 func Main() int {
 	runner.RunHelper()
-	a := &app{stdout: os.Stdout, stderr: os.Stderr}
+	a := &app{}
 	command, err := a.newRootCommand().ExecuteContextC(newSignalContext())
 	if err == nil {
 		return 0
@@ -87,7 +80,10 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
   snapws run notes -- sh -c 'date >> log.txt'
   snapws log notes`
 	root.SilenceErrors, root.SilenceUsage = true, true
-	a.addGlobalFlags(root)
+	flags := root.PersistentFlags()
+	flags.BoolVar(&a.json, "json", false, "print one JSON object on standard output, for errors too")
+	flags.StringVar(&a.socket, "socket", "", "`path` of the executor's socket (default $SNAPWS_SOCKET, else the development cluster's, else "+systemSocket+")")
+	flags.DurationVar(&a.timeout, "timeout", 0, "bound on the command, retries included; it then exits 75 or 76")
 
 	addGroup := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
@@ -105,7 +101,6 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 		a.newDrainCommand(), a.newCleanupCommand(), a.newBackupCommand())
 	addGroup("Development", a.newDevCommand(), a.newDemoCommand(), a.newBenchCommand())
 	root.AddCommand(a.newVersionCommand())
-	registerChoices(root)
 
 	printHelp := root.HelpFunc()
 	root.SetHelpFunc(func(command *cobra.Command, arguments []string) {
@@ -116,16 +111,9 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 		var text strings.Builder
 		command.SetOut(&text)
 		printHelp(command, arguments)
-		_ = a.writeJSON(map[string]string{"help": text.String()}) // A help function cannot fail.
+		_ = writeJSON(map[string]string{"help": text.String()}) // A help function cannot fail.
 	})
 	return root
-}
-
-func (a *app) addGlobalFlags(root *cobra.Command) {
-	flags := root.PersistentFlags()
-	flags.BoolVar(&a.json, "json", false, "print one JSON object on standard output, for errors too")
-	flags.StringVar(&a.socket, "socket", "", "`path` of the executor's socket (default $SNAPWS_SOCKET, else the development cluster's, else "+systemSocket+")")
-	flags.DurationVar(&a.timeout, "timeout", 0, "bound on the command, retries included; it then exits 75 or 76")
 }
 
 // newGroupCommand returns a command that only holds others.

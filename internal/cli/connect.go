@@ -3,16 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/devcluster"
-	"github.com/quillfern/snapws/internal/forward"
 )
 
 // systemSocket is where a packaged executor listens.
@@ -34,18 +30,6 @@ func (a *app) getSocket() string {
 // newClientCommand is newCommand for a command that talks to an executor. It shows progress on a terminal.
 func (a *app) newClientCommand(usage, description, example string, run func(ctx context.Context, executor *client.Client, arguments []string) error) *cobra.Command {
 	return a.newCommand(usage, description, example, func(ctx context.Context, arguments []string) error {
-		if a.localExecutor != nil {
-			return run(ctx, a.localExecutor, arguments)
-		}
-		if forward.Pending != nil {
-			lostReplyCode := apierror.OutcomeUnknown
-			if strings.HasPrefix(usage, "status ") {
-				lostReplyCode = apierror.Unavailable
-			}
-			if err := a.finishForwarded(ctx, forward.Pending, lostReplyCode); !errors.Is(err, errDeclined) {
-				return err
-			}
-		}
 		if !a.json && isTerminal(os.Stderr) {
 			ctx = client.WithProgress(ctx, a.progress.update)
 		}

@@ -66,8 +66,6 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 	a.progress.clear()
 	if errors.Is(err, errReported) {
 		return 1
-	} else if exitCode, ok := errors.AsType[forwardedExit](err); ok {
-		return int(exitCode)
 	}
 	report := newErrorReport(err)
 	if a.json {
@@ -80,16 +78,16 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 			_ = decoder.Decode(&fields)
 		}
 		fields["error"] = report
-		if a.writeJSON(fields) == nil {
+		if writeJSON(fields) == nil {
 			return getExitCode(report.Code)
 		}
 	}
 	lines := strings.Split(report.Message, "\n")
 	lines[0] = fmt.Sprintf("snapws: %s: %s", report.Code, lines[0])
 	for _, line := range lines {
-		fmt.Fprintln(a.stderr, escapeText(line))
+		fmt.Fprintln(os.Stderr, escapeText(line))
 	}
-	fmt.Fprint(a.stderr, getAdvice(command, report.Code))
+	fmt.Fprint(os.Stderr, getAdvice(command, report.Code))
 	return getExitCode(report.Code)
 }
 

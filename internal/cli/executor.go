@@ -15,7 +15,7 @@ import (
 const defaultExecutorPort = "7401"
 
 func (a *app) newExecutorCommand() *cobra.Command {
-	config := executor.Config{Backend: "auto", NewForwardHandler: newForwardHandler}
+	config := executor.Config{Backend: "auto"}
 	command := a.newNodeCommand("executor", `Run an executor
 
 It serves clients on --socket (default `+systemSocket+`). Its mounts keep working

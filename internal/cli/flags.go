@@ -46,10 +46,10 @@ func addRequestIDFlag(flags *pflag.FlagSet, requestID *string) {
 // choiceValue shows its choices in the help text, in place of a type.
 type choiceValue struct {
 	pflag.Value
-	choices []string
+	choices string
 }
 
-func (v choiceValue) Type() string { return strings.Join(v.choices, "|") }
+func (v choiceValue) Type() string { return v.choices }
 
 // addChoiceFlag adds a flag that takes one of a few values, which the shell completes.
 func addChoiceFlag[T ~string](command *cobra.Command, target *T, name, usage string, choices ...string) {
@@ -63,21 +63,9 @@ func addChoiceFlag[T ~string](command *cobra.Command, target *T, name, usage str
 		return fmt.Errorf("expected one of %s", strings.Join(choices, ", "))
 	})
 	flag := command.Flags().Lookup(name)
-	flag.Value = choiceValue{flag.Value, choices}
-}
-
-// registerChoices completes the choice flags of command and its descendants. Cobra keeps
-// each registration forever, so the commands that an executor builds per request have none.
-func registerChoices(command *cobra.Command) {
-	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if value, ok := flag.Value.(choiceValue); ok {
-			// It fails only for a flag that is missing or registered twice.
-			_ = command.RegisterFlagCompletionFunc(flag.Name, cobra.FixedCompletions(value.choices, cobra.ShellCompDirectiveNoFileComp))
-		}
-	})
-	for _, child := range command.Commands() {
-		registerChoices(child)
-	}
+	flag.Value = choiceValue{flag.Value, strings.Join(choices, "|")}
+	// It fails only for a flag that is missing or registered twice.
+	_ = command.RegisterFlagCompletionFunc(name, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp))
 }
 
 func addMergeFlag(command *cobra.Command, merge *client.MergeMode) {

@@ -23,7 +23,7 @@ of its bytes are local when the command returns.`,
 snapws mount notes /tmp/old --generation 7 --read-only
 snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			mount, err := executor.Mount(ctx, arguments[0], a.resolveDirectory(arguments[1]), options)
+			mount, err := executor.Mount(ctx, arguments[0], arguments[1], options)
 			if err != nil {
 				return err
 			}
@@ -39,7 +39,7 @@ snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
 func (a *app) newStatusCommand() *cobra.Command {
 	return a.newClientCommand("status DIR", "List a mount's uncommitted changes", "snapws status /tmp/notes",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			status, err := executor.GetStatus(ctx, a.resolveDirectory(arguments[0]))
+			status, err := executor.GetStatus(ctx, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -70,7 +70,7 @@ snapws commit /tmp/notes --merge union
 snapws commit /tmp/notes --require-unchanged config.json
 snapws commit /tmp/notes --to-fork notes-rescued`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			result, err := executor.Commit(ctx, a.resolveDirectory(arguments[0]), options)
+			result, err := executor.Commit(ctx, arguments[0], options)
 			if err != nil {
 				return err
 			}
@@ -120,7 +120,7 @@ It refuses while there are uncommitted changes, or a process can still write the
 		`snapws unmount /tmp/notes
 snapws unmount /tmp/notes --discard`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			if err := executor.Unmount(ctx, a.resolveDirectory(arguments[0]), options); err != nil {
+			if err := executor.Unmount(ctx, arguments[0], options); err != nil {
 				return err
 			}
 			return a.printResult(struct{}{}, func(out *textWriter) { out.printLine("Unmounted %s", formatPath(arguments[0])) })

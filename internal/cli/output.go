@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -17,9 +18,9 @@ import (
 func (a *app) printResult(value any, printText func(out *textWriter)) error {
 	a.progress.clear()
 	if a.json {
-		return a.writeJSON(value)
+		return writeJSON(value)
 	}
-	buffer := bufio.NewWriter(a.stdout)
+	buffer := bufio.NewWriter(os.Stdout)
 	out := &textWriter{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
 	printText(out)
 	_ = out.table.Flush() // buffer keeps the error.
@@ -75,10 +76,10 @@ func formatPath(path string) string {
 	return path
 }
 
-func (a *app) writeJSON(value any) error {
+func writeJSON(value any) error {
 	data, err := encodeJSON(value)
 	if err == nil {
-		_, err = a.stdout.Write(data)
+		_, err = os.Stdout.Write(data)
 	}
 	return err
 }

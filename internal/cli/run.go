@@ -100,7 +100,7 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	case a.json && err != nil:
 		return &partialFailure{err, report}
 	case a.json:
-		return a.writeJSON(report)
+		return writeJSON(report)
 	}
 	// Standard output belongs to the command.
 	for _, skipped := range report.Skipped {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -60,8 +59,6 @@ type Config struct {
 	PeerUploadRate int64
 	// PeerTimeout is how long a peer may be silent. 0 is the default.
 	PeerTimeout time.Duration
-	// NewForwardHandler, if set, returns the handler of forward.Path on the socket, given the handler of the API.
-	NewForwardHandler func(api http.Handler) http.Handler
 }
 
 // service implements pbconnect.ExecutorServiceHandler.
@@ -182,7 +179,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		isReady.Store(true)
 		slog.Info("executor is ready", "name", s.name, "socket", config.SocketPath, "backend", s.backend.Name())
-		return s.serveSocket(ctx, listener, config.NewForwardHandler)
+		return s.serveSocket(ctx, listener)
 	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err

@@ -21,7 +21,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/forward"
 	"github.com/quillfern/snapws/internal/socketpath"
 	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -82,16 +81,13 @@ func shareWithGroup(path, groupName string) error {
 }
 
 // serveSocket returns once ctx has ended and no call is running.
-func (s *service) serveSocket(ctx context.Context, listener net.Listener, newForwardHandler func(http.Handler) http.Handler) error {
+func (s *service) serveSocket(ctx context.Context, listener net.Listener) error {
 	path, handler := pbconnect.NewExecutorServiceHandler(s,
 		apierror.WithInterceptor(), connect.WithInterceptors(s.calls), connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCompression("gzip", nil, nil), // Compression only costs time on a local socket.
 	)
 	mux := http.NewServeMux()
 	mux.Handle(path, handler)
-	if newForwardHandler != nil {
-		mux.Handle("POST "+forward.Path, newForwardHandler(handler))
-	}
 	server := &http.Server{Handler: mux, ConnContext: addCaller, Protocols: &http.Protocols{}}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
