@@ -76,6 +76,9 @@ Single runs, within the machine's noise:
 
 ## Missed targets
 
+**A save of SMALL is at the edge of its 18 ms.** The medians above are of 15 saves that follow each other closely. `BenchmarkSteps` itself, which reads the whole tree between
+steps, gave 20.2, 14.6 and 19.9 ms in one run of the final build (warm mount: 23.5, 18.3, 20.3). The difference was not profiled.
+
 **A cold complete mount is 1.6 to 2 times its roofline, and the target is 1.5.** The manifest takes about 0.25 s before the first chunk is requested, and the image 0.3 s after the
 last one, both mostly on one core. In between, six to seven cores are busy: the executor spends 4.1 s in system calls, 1.4 s in zstd, 1 s in BLAKE3 and 0.5 s in AES-GCM, and storage 3.7 s.
 Building the image's directory structure during the download would save about 0.15 s, and was not tried.
@@ -97,6 +100,7 @@ Resident size of the executor, with 80,000 files and 3 GB, in MB:
 | idle, after the commit and an unmount | 76 | 65 |
 
 These are single runs. An idle executor returns its memory, but a `sync.Pool` keeps its buffers through one collection, so it now collects twice. That does not affect the peaks.
+The 100 MB target holds only for few workspaces: the layer cache keeps its trees for ten minutes so that mounts stay warm, and another run saw 222 MB idle after 301 mounts.
 
 ## Other shapes
 
@@ -118,6 +122,6 @@ Single runs through the command line, in ms, to find a cost that grows faster th
 | `restore` | 1,083 (967) | 3,674 (3,819) | 1,682 (1,895) |
 | `verify` | 688 (684) | 2,477 (2,565) | 745 (741) |
 
-Four times the files cost at most 4.6 times the time. Two rows exceed their job. A mount rescans all files that it has ever written, so one more file costs 4 µs for each of them.
+Four times the files cost at most five times the time. Two rows exceed their job. A mount rescans all files that it has ever written, so one more file costs 4 µs for each of them.
 And one file in a fresh overlay mount should not depend on the directory's size. That run followed the unmount of 80,000 written files, whose deletion continues in the background; the cause was not confirmed.
 800,000 files were not timed.
