@@ -29,6 +29,7 @@ const (
 // trackerState is guarded by the Network's mutex.
 type trackerState struct {
 	client pbconnect.TrackerServiceClient
+	zone   string
 	// down is set by a failed request and cleared by a successful one.
 	down       bool
 	announcing bool
@@ -43,7 +44,7 @@ type trackerState struct {
 func (n *Network) getTracker(member *pb.Member) *trackerState {
 	address := member.GetAddress()
 	if n.trackers[address] == nil {
-		n.trackers[address] = &trackerState{client: pbconnect.NewTrackerServiceClient(n.trackerClient, "https://"+address)}
+		n.trackers[address] = &trackerState{client: pbconnect.NewTrackerServiceClient(n.trackerClient, "https://"+address), zone: member.GetZone()}
 	}
 	return n.trackers[address]
 }
@@ -74,7 +75,7 @@ func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, cal
 		callCtx, cancel := context.WithTimeout(ctx, n.getShortTimeout())
 		var probe sync.WaitGroup
 		if index+1 < len(trackers) {
-			probe.Go(func() { n.cancelIfSilent(callCtx, cancel, trackers[index+1]) })
+			probe.Go(func() { n.cancelIfSilent(callCtx, cancel, selectProbeTarget(tracker, trackers[index+1:])) })
 		}
 		err = call(callCtx, tracker)
 		cancel()
@@ -96,7 +97,12 @@ func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, cal
 	return apierror.New(apierror.Unavailable, "no tracker answered: %w", err)
 }
 
-// cancelIfSilent cancels a call early if the next tracker answers a probe many times faster. The
+// selectProbeTarget prefers the first candidate outside the called tracker's zone, which may be lost as a whole.
+func selectProbeTarget(called *trackerState, candidates []*trackerState) *trackerState {
+	return candidates[max(slices.IndexFunc(candidates, func(candidate *trackerState) bool { return candidate.zone != called.zone }), 0)]
+}
+
+// cancelIfSilent cancels a call early if a later tracker answers a probe many times faster. The
 // probe tells one silent node from general overload, in which changing trackers would split a zone.
 func (n *Network) cancelIfSilent(ctx context.Context, cancel context.CancelFunc, next *trackerState) {
 	sleep := func(duration time.Duration) bool {
