@@ -69,3 +69,10 @@ the cache of pack indexes may take 576 MiB together, but we did not confirm that
 
 In the first seven minutes collection wrote 3.6 GB for 1.5 GB of commits. The one node that was alone in its zone received a copy of every
 fresh pack, about twice as much as another node.
+
+## Effect on the benchmark
+
+`snapws bench --rate 111 --duration 25s` on an 8-core VM that this load nearly saturates, alternating the default retention with `--retention 1s`.
+Compaction runs in both; only the second expires, marks and sweeps. p99 per run: 223, 143 and 165 ms against 163, 196 and 219. The medians differ by 19%,
+and the goal is under 20%, but the spread is larger than the difference. The p50 rose in each pair, by about a quarter. On a 32-core VM the same comparison gave
+147, 115 and 51 ms against 73, 47 and 47, which shows only the noise of that host and the order of the runs.

@@ -79,3 +79,12 @@ workspace. Each figure is the median of three, with the range.
 A turn takes twice as long at 1,500 writers as at 150. The file grows with each round and its one chunk is sent whole in both directions,
 which may explain that; it was not profiled. Amid 150 appending writers, a 10,000-file commit took 1,456 ms against 1,102 idle, and another
 workspace's p99 was 49 ms against 29.
+
+## Third attempts
+
+Two attempts hold only while the leader stays and holders keep their turns. Two runs showed a third:
+
+- One of six rounds of 1,500 writers, at commit ef204b8. The cause was not recorded. Reading the code found one: a sender that gave up on a slow
+  proposal ended its turn while its entry was still in the log, so the next writer merged against a stale head. The turn now lasts until the entry is applied.
+- `TestAppendingWritersNeedTwoAttempts` under the race detector, with eight test packages on eight cores: 308 attempts for 150 writers. The logs show two
+  elections from CPU starvation, and the queue is the leader's soft state. The test is unchanged; CI now runs fewer packages at once.

@@ -125,3 +125,17 @@ Single runs through the command line, in ms, to find a cost that grows faster th
 Four times the files cost at most five times the time. Two rows exceed their job. A mount rescans all files that it has ever written, so one more file costs 4 µs for each of them.
 And one file in a fresh overlay mount should not depend on the directory's size. That run followed the unmount of 80,000 written files, whose deletion continues in the background; the cause was not confirmed.
 800,000 files were not timed.
+
+## Against the baseline, and under load
+
+`snapws bench --rate 111 --duration 15s`, alternately on a 32-core VM whose host was busy (the virtual CPUs waited about a third as long as they ran).
+p99 per run: `baseline` 126, 191 and 117 ms; commit 3b198ff 147, 115 and 51 ms. The ranges overlap, so **no gain is shown on this workload**, whose
+workspaces are small and warm. The gains above are in large imports and cold mounts, which it does not exercise. In the same runs 3b198ff had a p99 of
+499, 137 and 148 ms at 200 runs a second, 215, 110 and 133 ms at 300, and 5 to 8 s at 400.
+
+Other runs of the figures in `docs/performance.md`, each on another 8-core VM: at 111 runs a second, a p99 of 83 ms (7ba5918); p99 per run against git,
+830 ms against 6,937 (ef204b8); 150 sustained writers, 4,477 a second against etcd's 8,355; and another workspace's p99 in a storm, 85 ms against 23 idle (7ba5918),
+which misses the target of 2x that two other runs met.
+
+The worst gap left is the cold tail of the main number. Next to try: keep compressed frames for peers, or prefer storage when nobody else in the zone is fetching;
+and build the image during the download. After that comes memory in very large commits: renaming 800,000 files took 4.6 GB in the executor.
