@@ -37,7 +37,7 @@ A refusal is valid only if some head between the mount's base and the reply just
 3. **Closing a file of a lazy mount needed the daemon.** With the executor paused, the suite's own `exec` hung, because the child
    closed inherited descriptors and each close was a FUSE request. By the time this was diagnosed, the lazy layer already answered that request with `ENOSYS`.
 4. **A conflict named the wrong generation.** After an unresolved merge the executor asks storage who changed each path. If that
-   read timed out, it reported the head as the generation that changed it. It now returns the retryable error. Seen once, on two cores under the race detector.
+   read timed out, it reported the head as the generation that changed it. It now returns the retryable error. It showed only on two cores under the race detector.
 
 It missed one: the last name of some large directories could not be looked up (`erofs-last-name.md`), and the workload's directories had
 about 13 entries. Staged commits now vary their directories from 28 to 1,100 files.
@@ -58,7 +58,7 @@ which include the proxies, were runnable but not running. The suite needs CPU ti
 
 ## Runs
 
-All but the last two were on a 32-core machine under heavy foreign load, with the nodes' disk images in memory. A run that ends early gets the checks that clients
+Except for those on idle cores, these were on a 32-core machine with other load, with the nodes' disk images in memory. A run that ends early gets the checks that clients
 make as they go, but not the replay.
 
 | run | faults | result |
@@ -70,8 +70,10 @@ make as they go, but not the replay.
 | 30 min, attempt 3 | 289 in 16 min | ended by the `cp` race; no violation or stall until then; no replay |
 | 30 min, attempt 4 | 45 in 2 min | `EXDEV` and bug 2 |
 | 30 min, attempt 5 | 150 in 17 min | killed when another workload exhausted the machine's process IDs; no stall until then; no replay |
-| the short run on two idle cores, four times | 16 or more each | passed |
-| the same under the race detector, twice | 16 or more each | one passed; one found bug 4 |
+| the short run on two idle cores, eight times | 16 or more each | passed |
+| the same under the race detector, eight times | 16 or more each | five passed; three found bug 4 |
+| eight more under the race detector after its fix, on two cores each | 16 or more each | passed |
+| 14 min, seed 8, after all four fixes | 345 | passed: 16,605 successful commit calls, 4,631 refusals, 13,225 mounts, `verify` clean, at most 8.4 s from healing to commits on every executor |
 
 ## The checks can fail
 
