@@ -33,6 +33,20 @@ Batched lease renewals, follower reads, trackers sharded by workspace and jitter
 The runs with 10 and 100 executors used 314ab21, before the changes above, and the one with 800 used ef8ffce or a build minutes older, while earlier packs were due for re-encoding.
 With several executors on a machine a run also calls `locate`, which probably explains why 10 were fastest. Only one run in nine or ten was cold.
 
+### The full trace, for 13 minutes
+
+80329fd with 1,000 executors on 25 machines, five storage nodes, and the trace of the first section, which is built to keep about 1,500 runs open on the busiest workspace. Runs arrived for 524 s.
+All 57,701 were saved, with no wrong answer, retryable error or election. The p99 of the last 244 s was 133 ms, with 340 reruns per 1,000 runs.
+
+| interval ending at, s | p50, ms | p99, ms | largest storage RSS, MB | largest executor RSS, MB |
+| --- | --- | --- | --- | --- |
+| 292 | 53 | 124 | 1,085 | 53 |
+| 365 | 52 | 124 | 1,100 | 57 |
+| 451 | 55 | 138 | 1,154 | 59 |
+| 524 | 54 | 120 | 1,202 | 63 |
+
+Latency shows no trend. Memory rose by 11% and 19%, and the run is too short to tell caches that are filling from a leak. The leader used one core.
+
 ### A zone's loss
 
 800 executors on 40 machines, and nine storage nodes. The leader's zone was cut off for 30 s. In the first two runs, all was saved and right. The third was not checked: we stopped its executors before three shards had finished. Those in the lost zone waited for its return,
