@@ -37,5 +37,6 @@ loss did not touch. The storage nodes lost power together, and the executors dir
 1,203 acknowledged files were present with their hashes. Five mounts reported a pending commit, and a mount with
 uncommitted, fsynced changes on each executor came back with them, uncommitted.
 
-One mount that had been created just before the power loss lost its record and kept its upper directory, which the
-executor logged and left on disk.
+One executor found an upper directory without a record, which it logged and left on disk. The first guess was a new mount whose
+record had not been synced, but a mount returns only after that fsync. The likelier cause is a finished unmount whose rename to the
+trash was lost. Ended mounts now leave a tombstone. A test builds that state; the power loss itself was not repeated.

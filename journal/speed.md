@@ -135,7 +135,7 @@ workspaces are small and warm. The gains above are in large imports and cold mou
 
 Other runs of the figures in `docs/performance.md`, each on another 8-core VM: at 111 runs a second, a p99 of 83 ms (7ba5918); p99 per run against git,
 830 ms against 6,937 (ef204b8); 150 sustained writers, 4,477 a second against etcd's 8,355; and another workspace's p99 in a storm, 85 ms against 23 idle (7ba5918),
-which misses the target of 2x that two other runs met.
+which misses the target of 2x that two other runs met. A second trace at 0867dd6 gave snapws a p99 of 1,001 ms; git's half of it was not read before its machine was released.
 
 The worst gap left is the cold tail of the main number. Next to try: keep compressed frames for peers, or prefer storage when nobody else in the zone is fetching;
 and build the image during the download. After that comes memory in very large commits: renaming 800,000 files took 4.6 GB in the executor.
