@@ -70,3 +70,9 @@ reply the CLI had missed; without `--request-id`, that repeat may give the right
 | A run goes on for up to 8 violations. | As strict: any one still fails it. |
 | The mutant without fsync may report "does not exist". | Right for a lost workspace, and narrowed to that. |
 | The resizing test peaks at five nodes by default, not nine. | A smaller default workload with the same checks. `-grow-to 9` runs the original. |
+
+## Repeat on the final code
+
+The same harness at commit 6305b94, with a new seed, while the whole test suite ran on the same machine: 240 s, 64 faults of 19 kinds, 12,521 calls and
+2,641 mounts compared in full, with no violation. Four commits ended in `internal`, and their causes were not kept. The interface check passed on the
+overlay backend (1,429 checks), on the copy backend (1,432) and as a non-root user (1,428).
