@@ -74,6 +74,7 @@ make as they go, but not the replay.
 | the same under the race detector, eight times | 16 or more each | five passed; three found bug 4 |
 | eight more under the race detector after its fix, on two cores each | 16 or more each | passed |
 | 14 min, seed 8, after all four fixes | 345 | passed: 16,605 successful commit calls, 4,631 refusals, 13,225 mounts, `verify` clean, at most 8.4 s from healing to commits on every executor |
+| 30 min, attempt 6, on an otherwise idle VM | 646 | passed: 26,807 successful commit calls, 8,125 refusals, `verify` clean |
 
 ## The checks can fail
 
