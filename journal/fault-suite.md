@@ -113,3 +113,9 @@ Three more runs each, at 3b198ff on a VM of the same kind, confirm it:
 | --- | --- | --- |
 | leader paused | 395, 429, 448 | 537, 572, 725 |
 | leader cut off | 424, 426, 428 | 583, 611, 642 |
+
+## An unexplained failure of the resizing test
+
+At commit 67a8250, `go test ./test/fault -run Grows -grow-to 9` failed once, 63 s after its faults had ended and before `verify` began. The command's
+output was filtered, so the error is lost. That interval holds the removal of leftover mounts, the final mounts, the history check and `gc`, and normally takes
+seconds. Seven more runs with the same seed, made to capture the error, all passed. That does not clear it: a stall or a wrong answer is not ruled out.
