@@ -5,6 +5,7 @@ package identity
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/durable"
 	"github.com/quillfern/snapws/proto/pb"
@@ -22,6 +24,8 @@ const (
 	// The certificate and its key share a file, so that one rename rotates both.
 	nodeFileName       = "node.pem"
 	membershipFileName = "members.json"
+	// membershipVersion is the format version of that file.
+	membershipVersion = 1
 )
 
 // Role is what a certificate permits.
@@ -131,7 +135,9 @@ func (i *Identity) NewClientConfig(serverRole Role) (*tls.Config, error) {
 
 // WriteMembership stores the storage nodes that the node in directory contacts at start.
 func WriteMembership(directory string, membership *pb.Membership) error {
-	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(membership)
+	stored := proto.CloneOf(membership)
+	stored.FormatVersion = membershipVersion
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(stored)
 	if err != nil {
 		return err
 	}
@@ -145,10 +151,17 @@ func ReadMembership(directory string) (*pb.Membership, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the storage addresses: %w", err)
 	}
+	var header struct {
+		Version int `json:"format_version"`
+	}
+	if json.Unmarshal(data, &header) == nil && header.Version > membershipVersion {
+		return nil, fmt.Errorf("%q has format version %d, and this build reads version %d", path, header.Version, membershipVersion)
+	}
 	membership := &pb.Membership{}
 	if err := protojson.Unmarshal(data, membership); err != nil {
 		return nil, fmt.Errorf("parse %q: %w", path, err)
 	}
+	membership.FormatVersion = 0
 	if len(membership.GetMembers()) == 0 {
 		return nil, fmt.Errorf("%q lists no storage node", path)
 	}

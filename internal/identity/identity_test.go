@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 )
 
 // The fixture has a node's certificate without its key.
@@ -28,9 +29,28 @@ func TestFixtureIsRead(t *testing.T) {
 	require.NoError(t, certificate.VerifyHostname(Storage.getServerName()))
 }
 
-func TestMembershipWithANewerFieldIsRefused(t *testing.T) {
+func TestMembershipFileHasAVersion(t *testing.T) {
+	expected, err := ReadMembership(fixtureDirectory)
+	require.NoError(t, err)
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, membershipFileName), []byte(`{"members": [{"id": 1}], "newer": 1}`), 0o644))
-	_, err := ReadMembership(directory)
-	require.ErrorContains(t, err, `"newer"`)
+	require.NoError(t, WriteMembership(directory, expected))
+	data, err := os.ReadFile(filepath.Join(directory, membershipFileName))
+	require.NoError(t, err)
+	require.Regexp(t, `"format_version": +1\n`, string(data))
+	actual, err := ReadMembership(directory)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(expected, actual))
+	require.Zero(t, actual.GetFormatVersion())
+}
+
+func TestNewerMembershipIsRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		`{"members": [{"id": 1}], "newer": 1}`: `"newer"`,
+		`{"members": {}, "format_version": 2}`: "has format version 2, and this build reads version 1",
+	} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, membershipFileName), []byte(content), 0o644))
+		_, err := ReadMembership(directory)
+		require.ErrorContains(t, err, expected)
+	}
 }

@@ -161,7 +161,9 @@ type Membership struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Members   []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// In the founding members' list only: the backup that they all start from.
-	BackupName    string `protobuf:"bytes,3,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
+	BackupName string `protobuf:"bytes,3,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
+	// In members.json only. A file without it has version 1.
+	FormatVersion uint32 `protobuf:"varint,4,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *Membership) GetBackupName() string {
 		return x.BackupName
 	}
 	return ""
+}
+
+func (x *Membership) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -560,14 +569,15 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x17\n" +
 	"\aboot_id\x18\x05 \x01(\x04R\x06bootId\x12/\n" +
-	"\x06status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\x06status\"y\n" +
+	"\x06status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\x06status\"\xa0\x01\n" +
 	"\n" +
 	"Membership\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\amembers\x18\x02 \x03(\v2\x11.snapws.v1.MemberR\amembers\x12\x1f\n" +
 	"\vbackup_name\x18\x03 \x01(\tR\n" +
-	"backupName\"\xc7\x01\n" +
+	"backupName\x12%\n" +
+	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\"\xc7\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
