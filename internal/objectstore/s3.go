@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -13,8 +14,15 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// S3 answers these with status 400, like a malformed request. A transfer error can succeed when it is repeated.
+var (
+	credentialCodes = []string{"ExpiredToken", "InvalidToken"}
+	transferCodes   = []string{"RequestTimeout", "IncompleteBody", "BadDigest"}
 )
 
 type bucket struct {
@@ -36,6 +44,9 @@ func openBucket(location string) (Store, error) {
 		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
 	}
 	name, prefix, _ := strings.Cut(location, "/")
+	if err := s3utils.CheckValidBucketName(name); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "bucket %q: %w", name, err)
+	}
 	return bucket{client, name, strings.Trim(prefix, "/")}, nil
 }
 
@@ -44,11 +55,16 @@ func (b bucket) convertError(name string, err error) error {
 		return nil
 	}
 	described := fmt.Errorf("s3://%s: %w", path.Join(b.name, b.prefix, name), err)
-	switch minio.ToErrorResponse(err).Code {
-	case minio.NoSuchKey, minio.NoSuchBucket:
+	switch response := minio.ToErrorResponse(err); {
+	case response.StatusCode == http.StatusNotFound:
 		return apierror.New(apierror.NotFound, "%w", described)
-	case minio.AccessDenied, minio.InvalidAccessKeyID, minio.SignatureDoesNotMatch:
+	case response.StatusCode == http.StatusUnauthorized, response.StatusCode == http.StatusForbidden, slices.Contains(credentialCodes, response.Code):
 		return apierror.New(apierror.PermissionDenied, "%w", described)
+	case response.StatusCode == http.StatusInsufficientStorage:
+		return apierror.New(apierror.NoSpace, "%w", described)
+	case response.StatusCode == http.StatusMovedPermanently, response.StatusCode == http.StatusNotImplemented,
+		response.StatusCode == http.StatusBadRequest && !slices.Contains(transferCodes, response.Code):
+		return apierror.New(apierror.InvalidArgument, "%w", described)
 	}
 	return apierror.New(apierror.Unavailable, "%w", described)
 }

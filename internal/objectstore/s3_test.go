@@ -33,3 +33,32 @@ func TestEndpointWithAPathIsRefused(t *testing.T) {
 	_, err := Open("s3://bucket")
 	require.True(t, apierror.HasCode(err, apierror.InvalidArgument), err)
 }
+
+func TestOnlyTransientFailuresAreRetryable(t *testing.T) {
+	for code, test := range map[string]struct {
+		status   int
+		expected apierror.Code
+	}{
+		"NoSuchBucket":                 {http.StatusNotFound, apierror.NotFound},
+		"RequestTimeTooSkewed":         {http.StatusForbidden, apierror.PermissionDenied},
+		"InvalidToken":                 {http.StatusBadRequest, apierror.PermissionDenied},
+		"AuthorizationHeaderMalformed": {http.StatusBadRequest, apierror.InvalidArgument},
+		"PermanentRedirect":            {http.StatusMovedPermanently, apierror.InvalidArgument},
+		"XMinioStorageFull":            {http.StatusInsufficientStorage, apierror.NoSpace},
+		"BadDigest":                    {http.StatusBadRequest, apierror.Unavailable},
+		"OperationAborted":             {http.StatusConflict, apierror.Unavailable},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(test.status)
+			fmt.Fprintf(writer, "<Error><Code>%s</Code></Error>", code)
+		}))
+		t.Cleanup(server.Close)
+		t.Setenv("AWS_ENDPOINT_URL", server.URL)
+		t.Setenv("AWS_REGION", "test")
+		store, err := Open("s3://bucket")
+		require.NoError(t, err)
+		require.Equal(t, test.expected, apierror.From(store.Put(t.Context(), "packs/first", nil)).Code, code)
+	}
+	_, err := Open("s3:///prefix")
+	require.True(t, apierror.HasCode(err, apierror.InvalidArgument), err)
+}
