@@ -3,10 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -53,7 +51,7 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 	if self.Role != identity.Storage {
 		return Summary{}, apierror.New(apierror.PermissionDenied, "a backup requires the identity of a storage node, and %q has role %q", self.Name, self.Role)
 	}
-	w := &writer{name: time.Now().UTC().Format("20060102T150405.000Z-") + strings.ToLower(rand.Text()[:4]), store: store, httpClient: transport.NewClient(self, identity.Storage)}
+	w := &writer{name: newBackupName(), store: store, httpClient: transport.NewClient(self, identity.Storage)}
 	defer w.httpClient.CloseIdleConnections()
 	var err error
 	if w.cluster, err = storageclient.New(self, w.httpClient); err != nil {

@@ -7,6 +7,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -28,7 +30,10 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const formatVersion = 1
+const (
+	formatVersion  = 1
+	nameTimeLayout = "20060102T150405.000Z"
+)
 
 // The kinds of object.
 const (
@@ -64,12 +69,25 @@ func isBackupObject(name string) bool {
 func getPageName(encoded []byte) string  { return pageKind + "/" + chunk.ComputeHash(encoded).String() }
 func getPackName(record *pb.Pack) string { return fmt.Sprintf("%s/%x", packKind, record.GetId()) }
 
+func newBackupName() string {
+	return time.Now().UTC().Format(nameTimeLayout) + "-" + strings.ToLower(rand.Text()[:4])
+}
+
+// isBackupName reports whether name has the form that newBackupName gives. Other objects are neither read nor deleted.
+func isBackupName(name string) bool {
+	timestamp, _, _ := strings.Cut(name, "-")
+	_, err := time.Parse(nameTimeLayout, timestamp)
+	return err == nil
+}
+
 // List returns the names of the complete backups in store, oldest first.
 func List(ctx context.Context, store objectstore.Store) ([]string, error) {
 	objects, err := store.List(ctx, recordKind)
-	names := make([]string, len(objects))
-	for index, object := range objects {
-		names[index] = path.Base(object)
+	names := []string{}
+	for _, object := range objects {
+		if name := path.Base(object); isBackupName(name) {
+			names = append(names, name)
+		}
 	}
 	return names, err
 }

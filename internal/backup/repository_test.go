@@ -16,13 +16,15 @@ import (
 func TestPruneDeletesOnlyUnusedObjectsOfBackups(t *testing.T) {
 	store, err := objectstore.Open(t.TempDir())
 	require.NoError(t, err)
+	obsolete, current := "20200101T000000.000Z-aaaa", newBackupName()
 	usedPack, unusedPack := "packs/"+strings.Repeat("a", 32), "packs/"+strings.Repeat("b", 32)
-	for _, name := range []string{usedPack, unusedPack, getPageName(nil), "packs/notes.txt", "state/cafe"} {
+	for _, name := range []string{usedPack, unusedPack, getPageName(nil), "packs/notes.txt", "state/cafe", "backups/README", "backups/" + obsolete} {
 		require.NoError(t, store.Put(t.Context(), name, nil))
 	}
-	require.NoError(t, store.Put(t.Context(), "backups/current", []byte(`{"format_version": 1, "objects": ["`+usedPack+`"]}`)))
-	require.NoError(t, prune(t.Context(), store, "current", 1))
-	for kind, expected := range map[string][]string{packKind: {usedPack, "packs/notes.txt"}, pageKind: {"state/cafe"}} {
+	require.NoError(t, store.Put(t.Context(), "backups/"+current, []byte(`{"format_version": 1, "objects": ["`+usedPack+`"]}`)))
+	require.NoError(t, checkOwner(t.Context(), store, ""))
+	require.NoError(t, prune(t.Context(), store, current, 1))
+	for kind, expected := range map[string][]string{packKind: {usedPack, "packs/notes.txt"}, pageKind: {"state/cafe"}, recordKind: {"backups/" + current, "backups/README"}} {
 		names, err := store.List(t.Context(), kind)
 		require.NoError(t, err)
 		require.Equal(t, expected, names)
