@@ -107,9 +107,18 @@ func (e Entry) Validate() error {
 
 // ToProto returns the wire form of the entry.
 func (e Entry) ToProto() *pb.Entry {
-	return &pb.Entry{
-		Path: []byte(e.Path), Kind: pb.EntryKind(e.Kind), Mode: e.Mode, Size: e.Size,
-		ModifiedNs: e.ModifiedNanos, Chunks: chunk.JoinHashes(e.Chunks), Target: []byte(e.Target),
+	message := &pb.Entry{}
+	e.FillProto(message)
+	return message
+}
+
+// FillProto overwrites message with the wire form of the entry, and reuses its buffers.
+func (e Entry) FillProto(message *pb.Entry) {
+	message.Kind, message.Mode, message.Size, message.ModifiedNs = pb.EntryKind(e.Kind), e.Mode, e.Size, e.ModifiedNanos
+	message.Path, message.Target = append(message.Path[:0], e.Path...), append(message.Target[:0], e.Target...)
+	message.Chunks = slices.Grow(message.Chunks[:0], len(e.Chunks)*chunk.HashSize)
+	for i := range e.Chunks {
+		message.Chunks = append(message.Chunks, e.Chunks[i][:]...)
 	}
 }
 

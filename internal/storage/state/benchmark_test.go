@@ -107,3 +107,43 @@ func BenchmarkApply(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLargeApply reports the time per row of renaming a directory of 80,000 files, and of forking it.
+func BenchmarkLargeApply(b *testing.B) {
+	c := newBenchmarkCluster(b)
+	b.Run("rename", func(b *testing.B) {
+		rowCount := 0
+		for b.Loop() {
+			b.StopTimer()
+			mount := c.Open("w0", 0)
+			entries, _, err := c.ReadChanges(mount.WorkspaceID, 0, mount.Generation)
+			require.NoError(b, err)
+			var deletions, additions []*pb.Change
+			for _, entry := range entries {
+				source := &pb.Source{Generation: mount.Generation, Path: []byte(entry.Path)}
+				deletions = append(deletions, &pb.Change{Entry: &pb.Entry{Path: source.Path}})
+				entry.Path = "z" + entry.Path
+				additions = append(additions, &pb.Change{Entry: entry.ToProto(), Sources: []*pb.Source{source}})
+			}
+			commit, stageID := mount.NewCommit(nil), statetest.NewID()
+			payload := commit.GetCommit().Payload
+			b.StartTimer()
+			for changes := range slices.Chunk(slices.Concat(deletions, additions), manifest.MaxBatchChanges) {
+				c.Accept(statetest.NewCommand(&pb.StageDelta{
+					StageId: stageID, BatchIndex: payload.BatchCount, MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Delta: &pb.Delta{Changes: changes},
+				}))
+				payload.StageId, payload.BatchCount, rowCount = stageID, payload.BatchCount+1, rowCount+len(changes)
+			}
+			c.Accept(commit)
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/row")
+	})
+	b.Run("fork", func(b *testing.B) {
+		var rowCount int64
+		for b.Loop() {
+			fork := &pb.ForkWorkspace{Source: "w1", Name: fmt.Sprintf("%x", statetest.NewID()), WorkspaceId: statetest.NewID()}
+			rowCount += c.Accept(statetest.NewCommand(fork)).GetGeneration().GetEntryCount()
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(rowCount), "ns/row")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,15 +33,27 @@ type editor struct {
 	// stageNumber is set if the rows are staged.
 	stageNumber uint64
 	progress    *pb.DeltaProgress
-	// kinds holds the paths that this batch changed, and the parents that it looked up.
-	kinds     map[string]manifest.Kind
-	summaries map[string]*pb.SummaryRecord
+	// entries are the changes of the batch, and parentKinds holds the parents that were looked up.
+	entries     []manifest.Entry
+	parentKinds map[string]manifest.Kind
+	summaries   map[string]*linkedSummary
+	// The buffers of setRow and writeRow.
+	key, value []byte
+	record     pb.RowRecord
+	entry      pb.Entry
 	// changedPaths holds each changed path, followed by NUL.
 	changedPaths []byte
 	// rival is the stage that is being published, once a direct commit has overlapped with it.
 	rival *pb.StageRecord
 	// conflictBytes is the size of the paths in progress.Conflicts.
 	conflictBytes int
+}
+
+// linkedSummary lets a change visit its ancestors without hashing each one's path.
+type linkedSummary struct {
+	*pb.SummaryRecord
+	// parent is nil for the root, and until it is first needed.
+	parent *linkedSummary
 }
 
 // maxRivalConflicts bounds the conflicts that direct commits add to a stage.
@@ -52,7 +65,7 @@ func newProgress() *pb.DeltaProgress { return &pb.DeltaProgress{Totals: &pb.Tota
 func (t *transaction) openEditor(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, progress *pb.DeltaProgress) *editor {
 	e := &editor{
 		t: t, workspace: workspace, rows: t.openRows(workspace), mount: mount, progress: progress,
-		kinds: map[string]manifest.Kind{}, summaries: map[string]*pb.SummaryRecord{},
+		parentKinds: map[string]manifest.Kind{}, summaries: map[string]*linkedSummary{},
 	}
 	for _, conflict := range progress.Conflicts {
 		e.conflictBytes += len(conflict.Path)
@@ -64,13 +77,29 @@ func (e *editor) close() { e.rows.close() }
 
 func (e *editor) getNextGeneration() uint64 { return e.workspace.Head + 1 }
 
-func (e *editor) getSummary(directory string) *pb.SummaryRecord {
+func (e *editor) getSummary(directory string) *linkedSummary {
 	summary, ok := e.summaries[directory]
 	if !ok {
-		summary = e.t.getSummary(e.workspace, directory)
+		summary = &linkedSummary{SummaryRecord: e.t.getSummary(e.workspace, directory)}
 		e.summaries[directory] = summary
 	}
 	return summary
+}
+
+// getParentSummary returns the summary of the parent of path, linked to those of all other ancestors.
+func (e *editor) getParentSummary(path string) *linkedSummary {
+	directory, _ := manifest.SplitPath(path)
+	summary := e.getSummary(directory)
+	if summary.parent == nil && directory != "" {
+		summary.parent = e.getParentSummary(directory)
+	}
+	return summary
+}
+
+// setRow writes the row of path that this commit or stageNumber has in generation.
+func (e *editor) setRow(path string, generation, stageNumber uint64, record *pb.RowRecord) {
+	e.key, e.value = appendRowKey(e.key[:0], e.workspace.Id, path, generation, stageNumber), appendRecord(e.value[:0], record)
+	abortOnError(e.t.rowWrites.Set(e.key, e.value, nil))
 }
 
 // resolveBase checks rule 0. The mount's pin keeps every tombstone that is newer than its generation.
@@ -139,7 +168,9 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 
 // applyBatch applies the changes of delta, whose entries come from parseDelta. stage is nil for a direct delta.
 func (e *editor) applyBatch(delta *pb.Delta, entries []manifest.Entry, stage *pb.StageRecord) error {
-	origins := newChunkOrigins(e.rows, e.mount, stage, delta)
+	origins := e.t.openChunkOrigins(e.workspace, e.mount, stage, delta)
+	defer origins.close()
+	e.entries = entries
 	for i, entry := range entries {
 		change := delta.Changes[i]
 		base, err := e.resolveBase(entry.Path, change.BaseGeneration)
@@ -170,13 +201,12 @@ func (e *editor) applyChange(entry manifest.Entry, base uint64) (row, error) {
 		head, staged = e.rows.findVersionAndStaged(entry.Path, newestGeneration)
 	}
 	old := head.parseEntry(entry.Path)
-	e.kinds[entry.Path] = entry.Kind
 
 	isMergedCreation := head.generation > base && entry.Kind == manifest.Directory && entry.HasSameContent(old) &&
 		e.rows.findVersion(entry.Path, base).getKind() == manifest.Absent
 	if isMergedCreation || head.generation <= base && !entry.Exists() && !old.Exists() {
 		if e.stageNumber != 0 {
-			e.t.setRecord(makeRowKey(e.workspace.Id, entry.Path, e.getNextGeneration(), e.stageNumber), &pb.RowRecord{IsGuard: true})
+			e.setRow(entry.Path, e.getNextGeneration(), e.stageNumber, &pb.RowRecord{IsGuard: true})
 		}
 		return head, nil
 	}
@@ -203,24 +233,34 @@ func (e *editor) checkParent(path string) error {
 	if parent == "" {
 		return nil
 	}
-	kind, isKnown := e.kinds[parent]
+	kind, isKnown := e.parentKinds[parent]
 	if !isKnown {
-		head, staged := e.rows.findVersionAndStaged(parent, newestGeneration)
-		isStaged := staged.RowRecord != nil && !staged.IsGuard
-		if isStaged && e.stageNumber != 0 {
-			kind = staged.getKind()
-		} else if kind = head.getKind(); kind != manifest.Directory && e.mount != nil && head.generation > e.mount.Generation {
-			e.addConflict(parent, head.generation)
-		}
-		if isStaged && e.stageNumber == 0 && staged.getKind() != manifest.Directory {
-			e.markRival(parent)
-		}
-		e.kinds[parent] = kind
+		kind = e.findParentKind(parent)
+		e.parentKinds[parent] = kind
 	}
 	if kind != manifest.Directory && !e.hasConflicts() {
 		return apierror.New(apierror.InvalidArgument, "the parent of %q is not a directory", path)
 	}
 	return nil
+}
+
+// findParentKind returns what the parent of a change is once the earlier changes are applied.
+func (e *editor) findParentKind(parent string) manifest.Kind {
+	if index, isChanged := slices.BinarySearchFunc(e.entries, parent, func(entry manifest.Entry, path string) int { return strings.Compare(entry.Path, path) }); isChanged {
+		return e.entries[index].Kind
+	}
+	head, staged := e.rows.findVersionAndStaged(parent, newestGeneration)
+	isStaged := staged.RowRecord != nil && !staged.IsGuard
+	if isStaged && e.stageNumber != 0 {
+		return staged.getKind()
+	}
+	if head.getKind() != manifest.Directory && e.mount != nil && head.generation > e.mount.Generation {
+		e.addConflict(parent, head.generation)
+	}
+	if isStaged && staged.getKind() != manifest.Directory {
+		e.markRival(parent)
+	}
+	return head.getKind()
 }
 
 // checkRemovedDirectories checks rule 2 for the removed directories whose descendants
@@ -242,7 +282,7 @@ func (e *editor) checkRemovedDirectories(nextPath string) error {
 		if childCount == 0 {
 			continue
 		}
-		if changed := getForeignSubtreeGeneration(summary, e.mount.Writer); changed > e.mount.Generation {
+		if changed := getForeignSubtreeGeneration(summary.SummaryRecord, e.mount.Writer); changed > e.mount.Generation {
 			e.addConflict(directory, changed)
 		} else if !e.hasConflicts() {
 			return apierror.New(apierror.InvalidArgument, "the delta removes directory %q but leaves %d of its children", directory, childCount)
@@ -253,26 +293,25 @@ func (e *editor) checkRemovedDirectories(nextPath string) error {
 
 func (e *editor) writeRow(old, entry manifest.Entry, head row) {
 	writer := e.mount.GetWriter()
-	record := &pb.RowRecord{Writer: writer, OtherGeneration: head.getForeignGeneration(writer)}
+	e.record.Writer, e.record.OtherGeneration, e.record.Entry = writer, head.getForeignGeneration(writer), nil
 	if entry.Exists() {
-		record.Entry = entry.ToProto()
-		record.Entry.Path = nil
+		entry.FillProto(&e.entry)
+		e.record.Entry, e.entry.Path = &e.entry, e.entry.Path[:0]
 	}
-	e.t.setRecord(makeRowKey(e.workspace.Id, entry.Path, e.getNextGeneration(), e.stageNumber), record)
+	e.setRow(entry.Path, e.getNextGeneration(), e.stageNumber, &e.record)
 	e.changedPaths = append(append(e.changedPaths, entry.Path...), 0)
 	replaceInTotals(e.progress.Totals, old, entry)
 	e.progress.Totals.ChangeCount++
 
 	childDelta := countExisting(entry) - countExisting(old)
-	for directory := range manifest.Ancestors(entry.Path) {
-		summary := e.getSummary(directory)
+	for summary := e.getParentSummary(entry.Path); summary != nil; summary = summary.parent {
 		if e.stageNumber != 0 {
 			summary.PendingStage = e.stageNumber
 			summary.PendingChildCount += childDelta
 			summary.PendingChangeCount++
 		} else {
 			summary.ChildCount += childDelta
-			recordChange(summary, e.getNextGeneration(), writer)
+			recordChange(summary.SummaryRecord, e.getNextGeneration(), writer)
 		}
 		childDelta = 0
 	}
@@ -287,11 +326,10 @@ func (e *editor) resolveOverlap(old, entry manifest.Entry, staged row) {
 	}
 	rival := e.getRival()
 	replaceInTotals(rival.Progress.Totals, entry, old)
-	e.t.delete(makeRowKey(e.workspace.Id, entry.Path, staged.generation, rival.Number))
-	e.t.setRecord(makeRowKey(e.workspace.Id, entry.Path, e.getNextGeneration()+1, rival.Number), &pb.RowRecord{IsGuard: true})
+	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, rival.Number))
+	e.setRow(entry.Path, e.getNextGeneration()+1, rival.Number, &pb.RowRecord{IsGuard: true})
 	childDelta := int64(1)
-	for directory := range manifest.Ancestors(entry.Path) {
-		summary := e.getSummary(directory)
+	for summary := e.getParentSummary(entry.Path); summary != nil; summary = summary.parent {
 		summary.PendingChildCount -= childDelta
 		summary.PendingChangeCount--
 		childDelta = 0
@@ -314,8 +352,8 @@ func (e *editor) markRival(path string) {
 // saveBatch writes the records that the batch has modified in memory.
 func (e *editor) saveBatch() {
 	for directory, summary := range e.summaries {
-		if proto.Size(summary) > 0 {
-			e.t.setRecord(makeKey(tableSummary, e.workspace.Id, []byte(directory)), summary)
+		if proto.Size(summary.SummaryRecord) > 0 {
+			e.t.setRecord(makeKey(tableSummary, e.workspace.Id, []byte(directory)), summary.SummaryRecord)
 		}
 	}
 	if e.rival != nil {
@@ -337,7 +375,7 @@ func getDigest(totals *pb.Totals) (digest manifest.Digest) {
 
 func replaceInTotals(totals *pb.Totals, old, entry manifest.Entry) {
 	digest := getDigest(totals).Subtract(old.ComputeDigest()).Add(entry.ComputeDigest())
-	totals.Digest = digest[:]
+	totals.Digest = append(totals.Digest[:0], digest[:]...)
 	totals.EntryCount += countExisting(entry) - countExisting(old)
 	totals.TotalBytes += entry.Size - old.Size
 }

@@ -45,6 +45,8 @@ type Machine struct {
 	global *pb.GlobalRecord
 	cache  *simplelru.LRU[string, []byte]
 	counts accessCounts
+	// rowWrites is the buffer of each transaction.
+	rowWrites pebble.Batch
 }
 
 // NewMachine returns a machine with nothing cached.
@@ -65,7 +67,7 @@ func (m *Machine) Reload(reader pebble.Reader) (err error) {
 // A bad command gives a result with an error. Apply itself fails only if the database does.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, membership *pb.Membership, encoded []byte) (_ any, err error) {
 	defer catchFailure(&err)
-	t := &transaction{store: store{reader: batch, counts: &m.counts, cache: m.cache}, batch: batch, membership: membership}
+	t := &transaction{store: store{reader: batch, counts: &m.counts, cache: m.cache}, batch: batch, rowWrites: &m.rowWrites, membership: membership}
 	t.discard()
 	if m.global == nil {
 		m.global = t.getGlobal()

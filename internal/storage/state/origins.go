@@ -17,6 +17,7 @@ import (
 // The contents of packs are not replicated state, so apply can only check that the packs could
 // hold the remaining chunks. Before it proposes, the leader checks that they do: see ListPackedChunks.
 type chunkOrigins struct {
+	// rows reads only sources, so that its lookups are adjacent too.
 	rows  *rowReader
 	mount *pb.MountRecord
 	stage *pb.StageRecord
@@ -34,13 +35,19 @@ type sourceKey struct {
 	path       string
 }
 
-func newChunkOrigins(rows *rowReader, mount *pb.MountRecord, stage *pb.StageRecord, delta *pb.Delta) *chunkOrigins {
-	o := &chunkOrigins{rows: rows, mount: mount, stage: stage, delta: delta, known: map[chunk.Hash]bool{}, readSources: map[sourceKey]bool{}}
+// openChunkOrigins returns a value that the caller closes.
+func (s *store) openChunkOrigins(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, stage *pb.StageRecord, delta *pb.Delta) *chunkOrigins {
+	o := &chunkOrigins{
+		rows: s.openRows(workspace), mount: mount, stage: stage, delta: delta,
+		known: make(map[chunk.Hash]bool, len(delta.GetChanges())), readSources: map[sourceKey]bool{},
+	}
 	for _, inline := range delta.GetInlineChunks() {
 		o.known[chunk.Hash(inline.Hash)] = true
 	}
 	return o
 }
+
+func (o *chunkOrigins) close() { o.rows.close() }
 
 func (o *chunkOrigins) addRow(version row) {
 	for hashes := version.GetEntry().GetChunks(); len(hashes) > 0; hashes = hashes[chunk.HashSize:] {
@@ -62,7 +69,10 @@ func (o *chunkOrigins) addChange(entry manifest.Entry, replaced row, sources []*
 		o.addRow(o.rows.findVersion(key.path, key.generation))
 	}
 	for _, hash := range entry.Chunks {
-		if !o.known[hash] && !o.isStagedInline(hash) {
+		if o.known[hash] {
+			continue
+		}
+		if !o.isStagedInline(hash) {
 			o.packed, o.firstPackedPath = append(o.packed, hash), cmp.Or(o.firstPackedPath, entry.Path)
 		}
 		o.known[hash] = true
@@ -111,7 +121,7 @@ func (v *View) ListPackedChunks(command *pb.Command) (hashes []chunk.Hash, packs
 		// A pack that is already in the catalog may have been re-encoded.
 		packs = append(packs, cmp.Or(v.getPack(pack.Id).GetPack(), pack))
 	}
-	for _, packID := range stage.GetPackIds() {
+	for _, packID := range slices.Backward(stage.GetPackIds()) { // The newest packs have most of the chunks.
 		packs = append(packs, v.getPack(packID).GetPack())
 	}
 	if len(packs) == 0 || v.get(makeKey(tableResult, command.GetRequestId())) != nil || slices.ContainsFunc(delta.GetPacks(), v.isUploadExpired) {
@@ -144,7 +154,8 @@ func (v *View) listPackedChunks(command *pb.Command, stage *pb.StageRecord) []ch
 	}
 	rows := v.openRows(workspace)
 	defer rows.close()
-	origins := newChunkOrigins(rows, mount, stage, delta)
+	origins := v.openChunkOrigins(workspace, mount, stage, delta)
+	defer origins.close()
 	for i, entry := range entries {
 		var replaced row
 		if change := delta.Changes[i]; mount != nil && len(entry.Chunks) > 0 {

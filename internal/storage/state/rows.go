@@ -2,9 +2,9 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,18 +24,25 @@ import (
 // newestGeneration selects the newest published version of a path.
 const newestGeneration = math.MaxUint64
 
+// A step skips any number of deleted keys, so only a reader with many lookups tries steps before a seek.
+const (
+	minSteppingLookups = 64
+	maxStepsPerLookup  = 3
+)
+
 // rowPathOffset is the position of the path in a row's key.
 const rowPathOffset = 2 + id.Size
 
-func makeRowKey(workspaceID []byte, path string, generation, stageNumber uint64) []byte {
-	key := makeKey(tableRow, workspaceID, []byte(path), separator, encodeNumber(^generation))
+func appendRowKey(key, workspaceID []byte, path string, generation, stageNumber uint64) []byte {
+	key = append(append(append(key, keyPrefix, byte(tableRow)), workspaceID...), path...)
+	key = binary.BigEndian.AppendUint64(append(key, separator...), ^generation)
 	if stageNumber != 0 {
-		key = append(key, encodeNumber(stageNumber)...)
+		key = binary.BigEndian.AppendUint64(key, stageNumber)
 	}
 	return key
 }
 
-// parseRowKey is the inverse of makeRowKey, for the part of a key after the workspace ID.
+// parseRowKey is the inverse of appendRowKey, for the part of a key after the workspace ID.
 func parseRowKey(suffix []byte) (path []byte, generation, stageNumber uint64) {
 	path, version, _ := bytes.Cut(suffix, separator)
 	return path, ^decodeNumber(version), decodeNumber(version[8:])
@@ -60,6 +67,9 @@ func (r row) getEntry(path string) *pb.Entry {
 }
 
 func (r row) parseEntry(path string) manifest.Entry {
+	if r.GetEntry() == nil {
+		return manifest.Entry{Path: path}
+	}
 	entry, err := manifest.FromProto(r.getEntry(path))
 	abortOnError(err)
 	return entry
@@ -78,6 +88,9 @@ type rowReader struct {
 	*store
 	workspace *pb.WorkspaceRecord
 	iterator  *pebble.Iterator
+	// limit ends the path of a lookup, so that the iterator does not skip the deleted keys after it. A scan has none.
+	key, limit  []byte
+	lookupCount int
 	// publications caches the generations of stages, with 0 for one that is not published.
 	publications map[uint64]uint64
 }
@@ -93,24 +106,44 @@ func (r *rowReader) close() {
 	}
 }
 
-func (r *rowReader) setBounds(lower, upper []byte) {
+// openOnce opens the iterator over all rows of the workspace.
+func (r *rowReader) openOnce() {
 	if r.iterator == nil {
-		r.iterator = r.openIterator(lower, upper)
-	} else {
-		r.iterator.SetBounds(lower, upper)
+		prefix := makeKey(tableRow, r.workspace.Id)
+		r.iterator = r.openIterator(prefix, getPrefixEnd(prefix))
 	}
 }
 
 func (r *rowReader) seek(key []byte) {
 	r.counts.reads++
-	r.iterator.SeekGE(key)
+	r.iterator.SeekGEWithLimit(key, r.limit)
 	abortOnError(r.iterator.Error())
 }
 
 func (r *rowReader) step() {
 	r.counts.reads++
-	r.iterator.Next()
+	r.iterator.NextWithLimit(r.limit)
 	abortOnError(r.iterator.Error())
+}
+
+// seekPath moves to the first row of path that is not newer than generation, if there is one.
+// The paths of a large batch are mostly adjacent, and a step is cheaper than a seek.
+func (r *rowReader) seekPath(path string, generation uint64) {
+	r.openOnce()
+	r.key = appendRowKey(r.key[:0], r.workspace.Id, path, generation, 0)
+	r.limit = append(append(r.limit[:0], r.key[:rowPathOffset+len(path)]...), separator[0]+1)
+	if r.lookupCount++; r.lookupCount > minSteppingLookups && r.isBefore(r.key) {
+		for range maxStepsPerLookup {
+			if r.step(); !r.isBefore(r.key) {
+				return
+			}
+		}
+	}
+	r.seek(r.key)
+}
+
+func (r *rowReader) isBefore(key []byte) bool {
+	return r.iterator.Valid() && bytes.Compare(r.iterator.Key(), key) < 0
 }
 
 func (r *rowReader) isAtPath(path string) bool {
@@ -145,9 +178,7 @@ func (r *rowReader) findVersion(path string, generation uint64) row {
 
 // findVersionAndStaged also returns the row of the stage that is being published, if it is above that version.
 func (r *rowReader) findVersionAndStaged(path string, generation uint64) (version, staged row) {
-	start := makeRowKey(r.workspace.Id, path, generation, 0)
-	r.setBounds(start, getPrefixEnd(start[:len(start)-8]))
-	r.seek(start)
+	r.seekPath(path, generation)
 	return r.advance(path, generation)
 }
 
@@ -156,7 +187,7 @@ func (r *rowReader) advance(path string, generation uint64) (version, staged row
 	for r.isAtPath(path) {
 		_, rowGeneration, stageNumber := parseRowKey(r.iterator.Key()[rowPathOffset:])
 		if rowGeneration > generation {
-			r.seek(makeRowKey(r.workspace.Id, path, generation, 0))
+			r.seek(appendRowKey(r.key[:0], r.workspace.Id, path, generation, 0))
 			continue
 		}
 		current := row{decodeRecord[pb.RowRecord](getValue(r.iterator)), rowGeneration}
@@ -177,9 +208,9 @@ func (r *rowReader) advance(path string, generation uint64) (version, staged row
 // row when the path is yielded, and the loop body may call advance with descending generations.
 func (r *rowReader) scanPaths(start []byte) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		prefix := makeKey(tableRow, r.workspace.Id)
-		r.setBounds(prefix, getPrefixEnd(prefix))
-		for r.seek(slices.Concat(prefix, start)); r.iterator.Valid(); {
+		r.openOnce()
+		r.limit = nil
+		for r.seek(makeKey(tableRow, r.workspace.Id, start)); r.iterator.Valid(); {
 			pathBytes, _, _ := parseRowKey(r.iterator.Key()[rowPathOffset:])
 			path := string(pathBytes)
 			if !yield(path) {

@@ -283,7 +283,7 @@ func (t *transaction) prepareBatch(r request, workspace *pb.WorkspaceRecord, mou
 	e.stageNumber = stage.Number
 	batchKey := makeBatchKey(stage, stage.PreparedBatchCount)
 	delta := decodeRecord[pb.Delta](t.get(batchKey))
-	entries, err := parseDelta(delta, "")
+	entries, err := parseChanges(delta.Changes, "")
 	abortOnError(err)
 	if err := e.applyBatch(delta, entries, stage); err != nil {
 		return nil, err

@@ -100,8 +100,10 @@ func decodeRecord[T any, P messagePointer[T]](value []byte) P {
 }
 
 // encodeRecord never returns nil.
-func encodeRecord(record proto.Message) []byte {
-	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{}, record)
+func encodeRecord(record proto.Message) []byte { return appendRecord([]byte{}, record) }
+
+func appendRecord(buffer []byte, record proto.Message) []byte {
+	value, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, record)
 	abortOnError(err)
 	return value
 }
@@ -172,6 +174,9 @@ type transaction struct {
 	membership *pb.Membership
 	// global has the entry's index and clock.
 	global *pb.GlobalRecord
+	// rowWrites holds the writes to tableRow, which has no point reads. Pebble inserts them
+	// several times faster in their own order, which is path order, than in that of a map.
+	rowWrites *pebble.Batch
 	// clearedPrefixes are deleted after the pending writes.
 	clearedPrefixes [][]byte
 }
@@ -185,7 +190,13 @@ func (t *transaction) set(key, value []byte) {
 
 func (t *transaction) setRecord(key []byte, record proto.Message) { t.set(key, encodeRecord(record)) }
 
-func (t *transaction) delete(key []byte) { t.pending[string(key)] = nil }
+func (t *transaction) delete(key []byte) {
+	if table(key[1]) == tableRow {
+		abortOnError(t.rowWrites.Delete(key, nil))
+	} else {
+		t.pending[string(key)] = nil
+	}
+}
 
 // deletePrefix takes effect at the next flush.
 func (t *transaction) deletePrefix(prefix []byte) {
@@ -194,7 +205,8 @@ func (t *transaction) deletePrefix(prefix []byte) {
 
 // flush moves the buffered writes into the batch.
 func (t *transaction) flush() {
-	t.counts.writes += len(t.pending) + len(t.clearedPrefixes)
+	t.counts.writes += len(t.pending) + int(t.rowWrites.Count()) + len(t.clearedPrefixes)
+	abortOnError(t.batch.Apply(t.rowWrites, nil))
 	for key, value := range t.pending {
 		if value == nil {
 			abortOnError(t.batch.Delete([]byte(key), nil))
@@ -216,6 +228,7 @@ func (t *transaction) flush() {
 
 // discard drops the writes since the last flush.
 func (t *transaction) discard() {
+	t.rowWrites.Reset()
 	if t.clearedPrefixes = nil; t.pending == nil || len(t.pending) > maxReusedWrites {
 		t.pending = make(map[string][]byte, maxReusedWrites)
 	} else {

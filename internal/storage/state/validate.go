@@ -118,6 +118,11 @@ func parseDelta(delta *pb.Delta, lastPath string) ([]manifest.Entry, error) {
 	); err != nil {
 		return nil, err
 	}
+	return parseChanges(changes, lastPath)
+}
+
+// parseChanges is parseDelta for a batch whose limits were checked.
+func parseChanges(changes []*pb.Change, lastPath string) ([]manifest.Entry, error) {
 	entries := make([]manifest.Entry, len(changes))
 	for i, change := range changes {
 		entry, err := manifest.FromProto(change.Entry)
