@@ -156,6 +156,18 @@ func (p *Pin) Generation() manifest.Generation { return p.generation }
 // Tree returns the pinned manifest.
 func (p *Pin) Tree() manifest.Tree { return p.tree }
 
+// FindTree returns the workspace's cached manifest that has digest.
+func (p *Pin) FindTree(digest manifest.Digest) (manifest.Tree, bool) {
+	p.workspace.mutex.RLock()
+	defer p.workspace.mutex.RUnlock()
+	for _, tree := range p.workspace.trees {
+		if tree.Digest() == digest {
+			return tree, true
+		}
+	}
+	return manifest.Tree{}, false
+}
+
 func (p *Pin) findChunk(hash chunk.Hash) (indexEntry, bool) {
 	p.workspace.mutex.RLock()
 	defer p.workspace.mutex.RUnlock()

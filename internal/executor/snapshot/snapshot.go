@@ -18,6 +18,8 @@ import (
 type Base interface {
 	WorkspaceID() id.Workspace
 	Tree() manifest.Tree
+	// FindTree returns another manifest of the workspace, if it is still cached.
+	FindTree(digest manifest.Digest) (manifest.Tree, bool)
 	// ReadChunk returns the verified content of a chunk, and fetches it if necessary.
 	ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error)
 	// LocateChunkFile returns the position of a local chunk. Chunks start at

@@ -96,7 +96,7 @@ func BenchmarkRun(b *testing.B) {
 				changes[index] = files[random.IntN(len(files))]
 				changes[index].ModifiedNanos = random.Int64()
 			}
-			base = &testBase{workspaceID: base.workspaceID, tree: base.tree.Apply(changes), locations: base.locations, segments: base.segments}
+			base = base.applyChanges(changes)
 			var mount testMount
 			times.measure("mount", func() { mount = f.mount(base) })
 			times.measure("edit", func() {

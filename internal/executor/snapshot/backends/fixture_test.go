@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -51,6 +52,8 @@ type testBase struct {
 	tree        manifest.Tree
 	locations   map[chunk.Hash]testLocation
 	segments    map[string]bool
+	// cachedTrees maps the digest of each generation that was used to its tree. A workspace's bases share it.
+	cachedTrees *sync.Map
 	isOffline   atomic.Bool
 	readCount   atomic.Int64
 	isRemounted bool
@@ -62,9 +65,24 @@ type testLocation struct {
 }
 
 func (b *testBase) WorkspaceID() id.Workspace       { return b.workspaceID }
-func (b *testBase) Tree() manifest.Tree             { return b.tree }
 func (b *testBase) HasSegmentFile(path string) bool { return b.segments[path] }
 func (b *testBase) MarkRemounted()                  { b.isRemounted = true }
+
+func (b *testBase) Tree() manifest.Tree {
+	b.cachedTrees.Store(b.tree.Digest(), b.tree)
+	return b.tree
+}
+
+func (b *testBase) FindTree(digest manifest.Digest) (manifest.Tree, bool) {
+	value, _ := b.cachedTrees.Load(digest)
+	tree, ok := value.(manifest.Tree)
+	return tree, ok
+}
+
+// applyChanges returns the next generation. changes has no new chunks.
+func (b *testBase) applyChanges(changes []manifest.Entry) *testBase {
+	return &testBase{workspaceID: b.workspaceID, tree: b.tree.Apply(changes), locations: b.locations, segments: b.segments, cachedTrees: b.cachedTrees}
+}
 
 func (b *testBase) LocateChunkFile(hash chunk.Hash) (string, int64, bool) {
 	location, ok := b.locations[hash]
@@ -167,9 +185,10 @@ func requireRoot(t testing.TB) {
 
 // deriveBase returns the next generation of previous, which may be nil, with the content of capture.
 func (f *fixture) deriveBase(previous *testBase, capture *snapshot.Capture) *testBase {
-	base := &testBase{workspaceID: id.New[id.Workspace](), tree: capture.Tree, locations: map[chunk.Hash]testLocation{}, segments: map[string]bool{}}
+	base := &testBase{workspaceID: id.New[id.Workspace](), tree: capture.Tree, locations: map[chunk.Hash]testLocation{}, segments: map[string]bool{}, cachedTrees: &sync.Map{}}
 	if previous != nil {
 		base.workspaceID, base.locations, base.segments = previous.workspaceID, maps.Clone(previous.locations), maps.Clone(previous.segments)
+		base.cachedTrees = previous.cachedTrees
 	}
 	var files []*os.File
 	sizes := make([]int64, f.segmentCount)

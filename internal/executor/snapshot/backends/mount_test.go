@@ -330,12 +330,37 @@ func TestLayersAreSharedAndMerged(t *testing.T) {
 				for index := range 100 {
 					changes = append(changes, manifest.Entry{Path: fmt.Sprint("new", round, "-", index), Kind: manifest.File, Mode: 0o644})
 				}
-				moved = &testBase{workspaceID: moved.workspaceID, tree: moved.tree.Apply(changes), locations: moved.locations, segments: moved.segments}
+				moved = moved.applyChanges(changes)
 				require.NoError(f, mount.Unmount(f.Context(), nil))
 				mount = f.mount(moved)
 			}
 		}), 40*41/2*100, "that is the cost of one delta on a fixed base")
 		require.Len(f, f.scan(mount.Target), 6000)
+	})
+}
+
+// The cache keeps only some of a workspace's manifests, and layers hold none.
+func TestLayersOutliveTheirManifests(t *testing.T) {
+	const counter = "snapws_overlay_image_entries_total"
+	forEachVariant(t, []string{variantOverlay}, func(f *fixture) {
+		base := f.createBase("for i in $(seq 200); do : >old$i; done")
+		mount := f.mount(base)
+		base.cachedTrees.Clear()
+		require.Zero(f, f.measureCounter(counter, func() { f.mount(base) }), "an equal digest needs no manifest")
+		for round := range 30 {
+			previous := base
+			base = base.applyChanges([]manifest.Entry{{Path: fmt.Sprint("new", round), Kind: manifest.File, Mode: 0o644}, {Path: fmt.Sprint("old", round+1)}})
+			if base.cachedTrees.Clear(); round%7 != 6 {
+				base.cachedTrees.Store(previous.tree.Digest(), previous.tree)
+			}
+			require.NoError(f, mount.Unmount(f.Context(), nil))
+			mount = f.mount(base)
+			listing := f.scan(mount.Target)
+			require.Len(f, listing, 200)
+			for entry := range base.tree.All() {
+				require.Contains(f, listing, entry.Path)
+			}
+		}
 	})
 }
 

@@ -129,7 +129,7 @@ func Open(directory string, options Options) (*Backend, error) {
 		return nil, errors.Join(err, b.Close())
 	}
 	b.evictor.Go(func() {
-		for ticks := time.Tick(quietPeriod / 2); ; {
+		for ticks := time.Tick(idleTimeout / 10); ; {
 			select {
 			case <-b.closing:
 				return

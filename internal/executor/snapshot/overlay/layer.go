@@ -23,8 +23,9 @@ var imageEntriesTotal = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 // layer is an EROFS image, mounted but attached nowhere, and its file is unlinked. So it needs no cleanup
 // after a crash. An overlay holds its own reference in the kernel, and outlives both the layer and this process.
 type layer struct {
-	// tree is the content of this layer together with those below it.
-	tree       manifest.Tree
+	// digest names the content of this layer together with those below it. Holding
+	// the tree itself would keep it in memory after the cache has unloaded it.
+	digest     manifest.Digest
 	entryCount int
 	segments   []string
 	mount      int
@@ -55,8 +56,8 @@ type layerFactory struct {
 	background      *background
 }
 
-// createLayer returns a layer with one reference. entries turns the layers below into tree.
-func (f *layerFactory) createLayer(entries snapshot.Layer, tree manifest.Tree, locate erofs.Locator) (*layer, error) {
+// createLayer returns a layer with one reference. entries turns the layers below into the tree that has digest.
+func (f *layerFactory) createLayer(entries snapshot.Layer, digest manifest.Digest, locate erofs.Locator) (*layer, error) {
 	image, err := erofs.Build(entries, locate)
 	if err != nil {
 		return nil, err
@@ -93,7 +94,7 @@ func (f *layerFactory) createLayer(entries snapshot.Layer, tree manifest.Tree, l
 		}
 		options = append(options, "device="+device)
 	}
-	l := &layer{tree: tree, entryCount: image.EntryCount, segments: image.Devices}
+	l := &layer{digest: digest, entryCount: image.EntryCount, segments: image.Devices}
 	l.referenceCount.Store(1)
 	if f.usesLoopDevices {
 		l.loopDevice = source

@@ -15,12 +15,9 @@ import (
 
 const (
 	maxCachedWorkspaces = 1024
-	// maxCachedEntries bounds the trees that layers keep in memory.
+	// maxCachedEntries bounds the disk space of the images, which take about 140 bytes for each entry.
 	maxCachedEntries = 2_000_000
-	// maxQuietEntries replaces that bound after quietPeriod without any mount.
-	maxQuietEntries = 100_000
-	quietPeriod     = 20 * time.Second
-	idleTimeout     = 10 * time.Minute
+	idleTimeout      = 10 * time.Minute
 
 	// maxLayerCount keeps the lowerdir option within 255 bytes. It is reached only while merges lag.
 	maxLayerCount = 10
@@ -70,17 +67,17 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 	defer w.mutex.Unlock()
 	depth := 0
 	for depth < len(w.stack) && w.stack[depth].isUsableFor(base) {
-		if depth++; w.stack[depth-1].tree.Digest() == tree.Digest() {
+		if depth++; w.stack[depth-1].digest == tree.Digest() {
 			return acquire(w.stack[:depth]), nil
 		}
 	}
-	depth = min(depth, maxLayerCount-1)
-	entries, entryCount := snapshot.NewLayer(getTopTree(w.stack[:depth]), tree)
+	depth, below := findTopTree(w.stack[:min(depth, maxLayerCount-1)], base)
+	entries, entryCount := snapshot.NewLayer(below, tree)
 	if depth > 0 && entryCount > tree.Len()/2+64 { // The stack holds too little of this generation.
 		depth = 0
 		entries, _ = snapshot.NewLayer(manifest.Tree{}, tree)
 	}
-	top, err := c.createLayer(entries, tree, base.LocateChunkFile)
+	top, err := c.createLayer(entries, tree.Digest(), base.LocateChunkFile)
 	if err != nil {
 		return nil, err
 	}
@@ -96,11 +93,14 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 	return acquire(w.stack), nil
 }
 
-func getTopTree(layers []*layer) manifest.Tree {
-	if len(layers) == 0 {
-		return manifest.Tree{}
+// findTopTree returns the longest prefix of layers whose content is still a cached manifest, and that manifest.
+func findTopTree(layers []*layer, base snapshot.Base) (depth int, tree manifest.Tree) {
+	for index, l := range slices.Backward(layers) {
+		if tree, ok := base.FindTree(l.digest); ok {
+			return index + 1, tree
+		}
 	}
-	return layers[len(layers)-1].tree
+	return 0, manifest.Tree{}
 }
 
 // findMergeStart returns the index of the lowest layer that is not much larger than the layers above it.
@@ -115,11 +115,12 @@ func findMergeStart(stack []*layer) int {
 	return start
 }
 
-// merge replaces layers[start:], whose top shows base, by one layer. Layers that
+// merge replaces at least layers[start:], whose top shows base, by one layer. Layers that
 // were added meanwhile stay valid, because they depend only on the content below them.
 func (c *layerCache) merge(w *workspaceLayers, layers []*layer, start int, base snapshot.Base) {
-	entries, _ := snapshot.NewLayer(getTopTree(layers[:start]), base.Tree())
-	merged, err := c.createLayer(entries, base.Tree(), base.LocateChunkFile)
+	start, below := findTopTree(layers[:start], base)
+	entries, _ := snapshot.NewLayer(below, base.Tree())
+	merged, err := c.createLayer(entries, base.Tree().Digest(), base.LocateChunkFile)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isMerging = false
@@ -167,15 +168,13 @@ func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *wo
 func (c *layerCache) evict(now time.Time) {
 	c.mutex.Lock()
 	var evicted []*workspaceLayers
-	entryCount, maxEntries := 0, maxQuietEntries
+	entryCount := 0
 	for _, w := range c.workspaces.Values() {
-		if entryCount += w.entryCount; now.Sub(w.lastUse) < quietPeriod {
-			maxEntries = maxCachedEntries
-		}
+		entryCount += w.entryCount
 	}
 	for _, w := range c.workspaces.Values() {
 		count := c.workspaces.Len()
-		if now.Sub(w.lastUse) < idleTimeout && count < maxCachedWorkspaces && (entryCount <= maxEntries || count == 1) {
+		if now.Sub(w.lastUse) < idleTimeout && count < maxCachedWorkspaces && (entryCount <= maxCachedEntries || count == 1) {
 			break
 		}
 		c.workspaces.RemoveOldest()

@@ -33,7 +33,7 @@ func (b *Backend) probe() error {
 	image, err := b.layers.createLayer(snapshot.Layer{
 		"":    {{Path: "old", Kind: manifest.Directory, Mode: 0o700}},
 		"old": {{Path: "old/file", Kind: manifest.File, Mode: 0o600, Size: erofs.BlockSize, Chunks: chunk.Split(content)}},
-	}, manifest.Tree{}, func(chunk.Hash) (string, int64, bool) { return segment, 0, true })
+	}, manifest.Digest{}, func(chunk.Hash) (string, int64, bool) { return segment, 0, true })
 	if err != nil {
 		return err
 	}
