@@ -60,6 +60,30 @@ func TestLargeFileOverManySegments(t *testing.T) {
 	})
 }
 
+// Each chunk of the file starts in one segment at the offset where its predecessor ends in the other.
+// The kernel merges such reads from block devices without comparing the devices.
+func TestAdjacentOffsetsInDifferentSegments(t *testing.T) {
+	const chunkCount = 16
+	forEachVariant(t, overlayVariants, func(f *fixture) {
+		source := f.createSource("")
+		var content []byte
+		for index := range 2 * chunkCount {
+			content = append(content, bytes.Repeat([]byte{byte(index + 1)}, chunk.MaxSize)...)
+		}
+		require.NoError(f, os.WriteFile(source+"/all", content, 0o644))
+		f.segmentCount = 2
+		base := f.importBase(source)
+		mixed, hashes := manifest.Entry{Path: "mixed", Kind: manifest.File, Mode: 0o644, Size: chunkCount * chunk.MaxSize}, base.tree.Get("all").Chunks
+		for index := range chunkCount {
+			mixed.Chunks = append(mixed.Chunks, hashes[2*index+index%2])
+		}
+		base.tree = base.tree.Apply([]manifest.Entry{mixed})
+		actual, err := os.ReadFile(f.mount(base).Target + "/mixed")
+		require.NoError(f, err)
+		require.Equal(f, mixed.Chunks, chunk.Split(actual))
+	})
+}
+
 func TestLinkTargetsAndTimesAtTheLayoutLimits(t *testing.T) {
 	forEachVariant(t, allVariants, func(f *fixture) {
 		source := f.createSource("touch -d @-1.25 negative; touch -d @0 zero; touch -d @4294967296.999999999 late")

@@ -53,7 +53,7 @@ var fileTypes = [...]uint8{manifest.File: 1, manifest.Directory: 2, manifest.Abs
 
 var littleEndian = binary.LittleEndian
 
-// Locator returns the position of a chunk.
+// Locator returns the position of a chunk. It is called for the chunks of each file in order, one call at a time.
 type Locator func(chunk.Hash) (segmentPath string, offset int64, ok bool)
 
 // Image is an encoded file system.

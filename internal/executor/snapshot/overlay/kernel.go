@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -69,33 +68,6 @@ func reconfigure(mount int, flag string) error {
 		err = unix.FsconfigReconfigure(context)
 	}
 	return os.NewSyscallError("remount "+flag, err)
-}
-
-// attachLoopDevice returns a read-only loop device over file. The kernel frees it when its last user closes it.
-func attachLoopDevice(file *os.File) (*os.File, error) {
-	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer control.Close()
-	for {
-		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
-		if err != nil {
-			return nil, os.NewSyscallError("find a free loop device", err)
-		}
-		device, err := os.Open("/dev/loop" + strconv.Itoa(number))
-		if err != nil {
-			return nil, err
-		}
-		config := unix.LoopConfig{Fd: uint32(file.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_READ_ONLY | unix.LO_FLAGS_AUTOCLEAR}}
-		if err = unix.IoctlLoopConfigure(int(device.Fd()), &config); err == nil {
-			return device, nil
-		}
-		device.Close()
-		if !errors.Is(err, unix.EBUSY) { // Another process took the device first.
-			return nil, os.NewSyscallError("configure a loop device", err)
-		}
-	}
 }
 
 // owner is the user and group of a mount's files.

@@ -58,6 +58,9 @@ type layerFactory struct {
 
 // createLayer returns a layer with one reference. entries turns the layers below into the tree that has digest.
 func (f *layerFactory) createLayer(entries snapshot.Layer, digest manifest.Digest, locate erofs.Locator) (*layer, error) {
+	if f.usesLoopDevices {
+		locate = separateAdjacentChunks(locate)
+	}
 	image, err := erofs.Build(entries, locate)
 	if err != nil {
 		return nil, err
@@ -69,32 +72,38 @@ func (f *layerFactory) createLayer(entries snapshot.Layer, digest manifest.Diges
 		}
 	}()
 	// addSource returns the name under which the kernel reads file. Mount options are limited to 255 bytes.
-	addSource := func(file *os.File, err error) (string, error) {
-		if err != nil {
-			return "", err
-		}
+	addSource := func(file *os.File, offset uint64) (_ string, err error) {
 		if files = append(files, file); !f.usesLoopDevices {
 			return snapshot.GetDescriptorPath(int(file.Fd())), nil
 		}
-		if file, err = attachLoopDevice(file); err != nil {
+		if file, err = attachLoopDevice(file, offset); err != nil {
 			return "", err
 		}
 		files = append(files, file)
 		return file.Name(), nil
 	}
-	source, err := addSource(f.writeImage(image))
+	imageFile, err := f.writeImage(image)
+	if err != nil {
+		return nil, err
+	}
+	source, err := addSource(imageFile, 0)
 	if err != nil {
 		return nil, err
 	}
 	options := []string{"ro", "source=" + source}
-	for _, segment := range image.Devices {
-		device, err := addSource(os.Open(segment))
+	var segments []string
+	for _, device := range image.Devices {
+		segment, offset := parseDevice(device)
+		file, err := os.Open(segment)
+		if err == nil {
+			device, err = addSource(file, offset)
+		}
 		if err != nil {
 			return nil, err
 		}
-		options = append(options, "device="+device)
+		segments, options = append(segments, segment), append(options, "device="+device)
 	}
-	l := &layer{digest: digest, entryCount: image.EntryCount, segments: image.Devices}
+	l := &layer{digest: digest, entryCount: image.EntryCount, segments: segments}
 	l.referenceCount.Store(1)
 	if f.usesLoopDevices {
 		l.loopDevice = source
