@@ -31,6 +31,12 @@ type Ref struct {
 	Size int
 }
 
+// Content is a chunk's uncompressed bytes with their hash.
+type Content struct {
+	Hash Hash
+	Data []byte
+}
+
 // ComputeHash returns the hash of data.
 func ComputeHash(data []byte) Hash { return blake3.Sum256(data) }
 

@@ -1,6 +1,7 @@
 package packclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -38,10 +39,25 @@ const (
 // data, and must not wait for another read of the same Client.
 type DeliverFunc = func(hash chunk.Hash, data []byte) error
 
-// ReadChunks calls deliver once for each distinct chunk of refs. The workspace has those chunks
+// DeliverFrameFunc is a DeliverFunc for the chunks that were compressed together.
+type DeliverFrameFunc = func(chunks []chunk.Content) error
+
+// ReadChunks is ReadFrames with one call of deliver for each chunk.
+func (c *Client) ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver DeliverFunc) error {
+	return c.ReadFrames(ctx, workspaceID, minIndex, refs, func(chunks []chunk.Content) error {
+		for _, content := range chunks {
+			if err := deliver(content.Hash, content.Data); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ReadFrames delivers each distinct chunk of refs once. The workspace has those chunks
 // at log index minIndex; 0 asks for a linearizable read. Path order is the fastest order of refs.
 // The error is not_found for a chunk that the workspace does not have, that of deliver, or retryable.
-func (c *Client) ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver DeliverFunc) error {
+func (c *Client) ReadFrames(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver DeliverFrameFunc) error {
 	isListed := make(map[chunk.Hash]bool, len(refs))
 	distinct := make([]chunk.Ref, 0, len(refs))
 	for _, ref := range refs {
@@ -64,7 +80,7 @@ type readBatch struct {
 	client      *Client
 	workspaceID id.Workspace
 	minIndex    uint64
-	deliver     DeliverFunc
+	deliver     DeliverFrameFunc
 	// refs are the chunks that were missing when the round began.
 	refs        []chunk.Ref
 	isDelivered []bool
@@ -205,31 +221,46 @@ func (b *readBatch) resolveChunks(ctx context.Context) (*pb.ResolveChunksRespons
 func (b *readBatch) deliverInline(inlineChunks []*pb.InlineChunk) error {
 	index := 0
 	for _, inline := range inlineChunks {
-		hash, data, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData())
-		if err != nil {
-			return apierror.New(apierror.Unavailable, "read an inline chunk: %w", err)
-		}
-		for index < len(b.refs) && b.refs[index].Hash != hash {
+		for index < len(b.refs) && !bytes.Equal(b.refs[index].Hash[:], inline.GetHash()) {
 			index++
 		}
-		if index == len(b.refs) || b.refs[index].Size != len(data) {
-			return apierror.New(apierror.Unavailable, "storage returned the unexpected inline chunk %s of %d bytes", hash, len(data))
+		if index == len(b.refs) {
+			return apierror.New(apierror.Unavailable, "storage returned the unexpected inline chunk %x", inline.GetHash())
 		}
-		if err := b.deliverChunk(index, data); err != nil {
+		if err := b.deliverFrame(nil, inline.GetData(), []locatedChunk{{refIndex: index}}); errors.Is(err, chunk.ErrCorrupt) {
+			return apierror.New(apierror.Unavailable, "read an inline chunk: %w", err)
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (b *readBatch) deliverChunk(refIndex int, data []byte) error {
-	if b.isDelivered[refIndex] {
+// deliverFrame decodes a frame into buffer, and verifies and delivers those of its chunks that are still missing.
+func (b *readBatch) deliverFrame(buffer, encoded []byte, chunks []locatedChunk) error {
+	frame, err := chunk.Decode(buffer, encoded)
+	if err != nil {
+		return err
+	}
+	contents := make([]chunk.Content, 0, len(chunks))
+	for _, located := range chunks {
+		if ref := b.refs[located.refIndex]; !b.isDelivered[located.refIndex] {
+			data, err := pack.ExtractChunk(frame, int(located.ChunkOffset), ref)
+			if err != nil {
+				return err
+			}
+			contents = append(contents, chunk.Content{Hash: ref.Hash, Data: data})
+		}
+	}
+	if len(contents) == 0 {
 		return nil
 	}
-	if err := b.deliver(b.refs[refIndex].Hash, data); err != nil {
+	if err := b.deliver(contents); err != nil {
 		return deliveryError{err}
 	}
-	b.isDelivered[refIndex] = true
+	for _, located := range chunks {
+		b.isDelivered[located.refIndex] = true
+	}
 	return nil
 }
 
@@ -285,21 +316,16 @@ func (b *readBatch) readSpan(ctx context.Context, reader *packReader, span []loc
 	data, frameBuffer := pool.Get(span[len(span)-1].getFrameEnd()-start), pool.Get(2*chunk.MaxSize)
 	defer releaseBuffers([][]byte{data, frameBuffer})
 	read := func(holders []*pb.Member) error { return reader.readRange(ctx, holders, start, data) }
-	return reader.readVerified(read, func() (err error) {
-		var frame []byte
-		for position, located := range span {
-			if position == 0 || located.FrameOffset != span[position-1].FrameOffset {
-				if frame, err = chunk.Decode(frameBuffer, data[int(located.FrameOffset)-start:located.getFrameEnd()-start]); err != nil {
-					return err
-				}
+	return reader.readVerified(read, func() error {
+		for remaining := span; len(remaining) > 0; {
+			first, count := remaining[0], 1
+			for count < len(remaining) && remaining[count].FrameOffset == first.FrameOffset {
+				count++
 			}
-			content, err := pack.ExtractChunk(frame, int(located.ChunkOffset), b.refs[located.refIndex])
-			if err == nil {
-				err = b.deliverChunk(located.refIndex, content)
-			}
-			if err != nil {
+			if err := b.deliverFrame(frameBuffer, data[int(first.FrameOffset)-start:first.getFrameEnd()-start], remaining[:count]); err != nil {
 				return err
 			}
+			remaining = remaining[count:]
 		}
 		return nil
 	})

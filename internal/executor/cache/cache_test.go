@@ -71,7 +71,7 @@ func tryPin(c *Cache, workspaceID id.Workspace, holder id.Mount, v version) (*Pi
 	}
 	defer writer.Close()
 	for _, ref := range missing {
-		if err := writer.Put(ref.Hash, v.chunks[ref.Hash]); err != nil {
+		if err := writer.Put(chunk.Content{Hash: ref.Hash, Data: v.chunks[ref.Hash]}); err != nil {
 			return nil, 0, err
 		}
 	}

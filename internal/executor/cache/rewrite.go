@@ -178,7 +178,7 @@ func copyChunks(writer *Writer, segments []*Segment, keep func(chunk.Hash) bool)
 						continue
 					}
 					if data, err := segment.read(e, buffer[:]); err == nil {
-						if err := writer.write(e.hash, data); err != nil {
+						if err := writer.write(chunk.Content{Hash: e.hash, Data: data}); err != nil {
 							return err
 						}
 						copiedBytes.Add(float64(len(data)))

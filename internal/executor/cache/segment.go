@@ -26,6 +26,8 @@ const BlockSize = 4096
 const (
 	segmentSuffix  = ".segment"
 	maxSegmentSize = 1 << 30
+	// maxAppendCount keeps the chunks of one write and their padding within IOV_MAX buffers.
+	maxAppendCount = 512
 	// scrubDelay is how long after an append a published segment is hashed again.
 	scrubDelay = time.Minute
 )
@@ -163,18 +165,23 @@ var (
 	zeroBlock        [BlockSize]byte
 )
 
-// append writes a chunk, unless the segment is sealed or would exceed sizeLimit.
-func (s *Segment) append(hash chunk.Hash, data []byte, sizeLimit int64) (extent, error) {
-	size := alignSize(len(data))
+// append writes up to maxAppendCount chunks with one system call, unless the segment is sealed or would exceed sizeLimit.
+func (s *Segment) append(chunks []chunk.Content, sizeLimit int64) ([]extent, error) {
+	var size int64
+	buffers := make([][]byte, 0, 2*len(chunks))
+	for _, content := range chunks {
+		alignedSize := alignSize(len(content.Data))
+		buffers, size = append(buffers, content.Data, zeroBlock[:alignedSize-int64(len(content.Data))]), size+alignedSize
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.detectChange()
 	// Writing past the end of a truncated file would turn its read errors into zeros.
 	truncated := s.published && s.stamp.size < s.size
 	if s.sealed || truncated || s.size > 0 && s.size+size > sizeLimit {
-		return extent{}, errSegmentClosed
+		return nil, errSegmentClosed
 	}
-	written, err := unix.Pwritev(int(s.file.Fd()), [][]byte{data, zeroBlock[:size-int64(len(data))]}, s.size)
+	written, err := unix.Pwritev(int(s.file.Fd()), buffers, s.size)
 	if s.appendTime = time.Now(); s.published {
 		s.stamp = s.takeStamp()
 		if s.scrubTime.IsZero() {
@@ -185,11 +192,14 @@ func (s *Segment) append(hash chunk.Hash, data []byte, sizeLimit int64) (extent,
 		err = unix.ENOSPC // The only cause of a short write to a regular file.
 	}
 	if err != nil {
-		return extent{}, &os.PathError{Op: "write", Path: s.path, Err: err}
+		return nil, &os.PathError{Op: "write", Path: s.path, Err: err}
 	}
-	added := extent{hash: hash, block: uint32(s.size / BlockSize), size: uint32(len(data))}
-	s.extents, s.size, s.dirty = append(s.extents, added), s.size+size, true
-	return added, nil
+	for _, content := range chunks {
+		s.extents = append(s.extents, extent{hash: content.Hash, block: uint32(s.size / BlockSize), size: uint32(len(content.Data))})
+		s.size += alignSize(len(content.Data))
+	}
+	s.dirty = true
+	return s.extents[len(s.extents)-len(chunks):], nil
 }
 
 // read returns a verified chunk. A failure makes the segment suspect.
@@ -285,7 +295,7 @@ func (s *Segment) verify() bool {
 	var failed atomic.Bool
 	for extents := s.getExtents(); len(extents) > 0 && !failed.Load(); {
 		count := 1
-		for count < len(extents) && extents[count].getOffset()+alignSize(int(extents[count].size))-extents[0].getOffset() <= chunk.MaxSize {
+		for count < len(extents) && sumAlignedSizes(extents[:count+1]) <= chunk.MaxSize {
 			count++
 		}
 		batch := extents[:count]
@@ -305,8 +315,7 @@ var bufferPool = sync.Pool{New: func() any { return new([chunk.MaxSize]byte) }}
 func verifyExtents(file io.ReaderAt, extents []extent) error {
 	buffer := bufferPool.Get().(*[chunk.MaxSize]byte)
 	defer bufferPool.Put(buffer)
-	start, last := extents[0].getOffset(), extents[len(extents)-1]
-	data := buffer[:last.getOffset()+alignSize(int(last.size))-start]
+	start, data := extents[0].getOffset(), buffer[:sumAlignedSizes(extents)]
 	verifiedBytes.Add(float64(len(data)))
 	if _, err := file.ReadAt(data, start); err != nil {
 		return err

@@ -246,19 +246,21 @@ func (watcher *Watcher) Stop() bool {
 	return true
 }
 
-// addToIndex makes a written chunk visible. It fails if the segment was retired meanwhile.
-func (w *Workspace) addToIndex(segment *Segment, e extent) bool {
+// addToIndex makes written chunks visible. It fails if the segment was retired meanwhile.
+func (w *Workspace) addToIndex(segment *Segment, extents []extent) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !slices.Contains(w.segments, segment) {
 		return false
 	}
-	w.index.add(segment, e)
-	for _, watcher := range w.watchers[e.hash] {
-		if watcher.missingCount--; watcher.missingCount == 0 {
-			watcher.notify()
+	for _, e := range extents {
+		w.index.add(segment, e)
+		for _, watcher := range w.watchers[e.hash] {
+			if watcher.missingCount--; watcher.missingCount == 0 {
+				watcher.notify()
+			}
 		}
+		delete(w.watchers, e.hash)
 	}
-	delete(w.watchers, e.hash)
 	return true
 }

@@ -58,26 +58,38 @@ func (w *Workspace) newReservedWriter(byteCount int64, bulk bool) *Writer {
 	return writer
 }
 
-// Put stores a chunk that the caller has verified, unless it is cached already.
-func (writer *Writer) Put(hash chunk.Hash, data []byte) error {
-	if writer.workspace.HasChunk(hash) {
-		return nil
+// Put stores the chunks that are not cached already. The caller has verified them. One call
+// for many small chunks costs far less than one for each, because the kernel then uses large folios.
+func (writer *Writer) Put(chunks ...chunk.Content) error {
+	w := writer.workspace
+	w.mutex.RLock()
+	missing := slices.DeleteFunc(slices.Clone(chunks), func(content chunk.Content) bool { _, found := w.index[content.Hash]; return found })
+	w.mutex.RUnlock()
+	for batch := range slices.Chunk(missing, maxAppendCount) {
+		if err := writer.write(batch...); err != nil {
+			return err
+		}
 	}
-	return writer.write(hash, data)
+	return nil
 }
 
-func (writer *Writer) write(hash chunk.Hash, data []byte) error {
-	w := writer.workspace
+func (writer *Writer) write(chunks ...chunk.Content) error {
 	for {
-		segment, added, err := writer.appendChunk(hash, data)
+		segment, added, err := writer.appendChunks(chunks)
 		if err != nil {
 			return err
 		}
-		if w.addToIndex(segment, added) {
-			writer.releaseReservation(getDiskCost(len(data)))
+		if writer.workspace.addToIndex(segment, added) {
+			writer.releaseReservation(sumAlignedSizes(added) + int64(len(added))*indexBytesPerChunk)
 			return nil
 		}
 	}
+}
+
+// sumAlignedSizes returns the bytes that consecutive extents span.
+func sumAlignedSizes(extents []extent) int64 {
+	last := extents[len(extents)-1]
+	return last.getOffset() + alignSize(int(last.size)) - extents[0].getOffset()
 }
 
 func (writer *Writer) releaseReservation(byteCount int64) {
@@ -85,16 +97,16 @@ func (writer *Writer) releaseReservation(byteCount int64) {
 	writer.workspace.cache.reserved.Add(-max(0, min(byteCount, remaining+byteCount)))
 }
 
-func (writer *Writer) appendChunk(hash chunk.Hash, data []byte) (*Segment, extent, error) {
+func (writer *Writer) appendChunks(chunks []chunk.Content) (*Segment, []extent, error) {
 	w := writer.workspace
 	if len(writer.lanes) == 0 {
 		w.tailMutex.Lock()
 		defer w.tailMutex.Unlock()
-		return w.appendTo(&w.tail, true, hash, data)
+		return w.appendTo(&w.tail, true, chunks)
 	}
 	selected := writer.lockLane()
 	defer selected.mutex.Unlock()
-	return w.appendTo(&selected.segment, false, hash, data)
+	return w.appendTo(&selected.segment, false, chunks)
 }
 
 // lockLane prefers the first free lane, which keeps neighbouring chunks together.
@@ -110,16 +122,16 @@ func (writer *Writer) lockLane() *lane {
 }
 
 // appendTo appends to *target, which it replaces with a new segment when necessary.
-func (w *Workspace) appendTo(target **Segment, tail bool, hash chunk.Hash, data []byte) (*Segment, extent, error) {
+func (w *Workspace) appendTo(target **Segment, tail bool, chunks []chunk.Content) (*Segment, []extent, error) {
 	sizeLimit := int64(maxSegmentSize)
 	if tail {
 		sizeLimit = min(max(minTailSize, w.slot.usage.Load()/8), maxSegmentSize)
 	}
 	for {
 		if *target != nil {
-			added, err := (*target).append(hash, data, sizeLimit)
+			added, err := (*target).append(chunks, sizeLimit)
 			if err == nil {
-				w.slot.addUsage(alignSize(len(data)))
+				w.slot.addUsage(sumAlignedSizes(added))
 			}
 			if !errors.Is(err, errSegmentClosed) {
 				return *target, added, err
@@ -127,7 +139,7 @@ func (w *Workspace) appendTo(target **Segment, tail bool, hash chunk.Hash, data 
 		}
 		segment, err := createSegment(w.directory, tail)
 		if err != nil {
-			return nil, extent{}, err
+			return nil, nil, err
 		}
 		w.mutex.Lock()
 		*target, w.segments = segment, append(slices.Clip(w.segments), segment)

@@ -211,10 +211,14 @@ func (d *download) run() {
 	close(d.done)
 }
 
-func (d *download) deliver(hash chunk.Hash, data []byte) error {
-	d.doneBytes.Add(int64(len(data)))
-	d.shared.Load().AddBytes(len(data))
-	return d.writer.Put(hash, data)
+func (d *download) deliver(chunks []chunk.Content) error {
+	byteCount := 0
+	for _, content := range chunks {
+		byteCount += len(content.Data)
+	}
+	d.doneBytes.Add(int64(byteCount))
+	d.shared.Load().AddBytes(byteCount)
+	return d.writer.Put(chunks...)
 }
 
 // takeBatch marks as requested about byteCount bytes of the missing refs from position
@@ -241,7 +245,7 @@ func (d *download) takeBatch(position int, byteCount int64) ([]chunk.Ref, int) {
 func (d *download) readBatch(ctx context.Context, batch []chunk.Ref) error {
 	for {
 		doneBytes := d.doneBytes.Load()
-		err := d.workspace.fetcher.config.Packs.ReadChunks(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
+		err := d.workspace.fetcher.config.Packs.ReadFrames(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
 		isTransient := apierror.HasCode(err, apierror.Busy) || apierror.HasCode(err, apierror.Unavailable)
 		if !isTransient || ctx.Err() != nil || d.doneBytes.Load() == doneBytes {
 			return err

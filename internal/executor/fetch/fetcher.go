@@ -27,7 +27,7 @@ type Storage interface {
 
 // ChunkReader delivers verified chunks from storage. *packclient.Client implements it.
 type ChunkReader interface {
-	ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver packclient.DeliverFunc) error
+	ReadFrames(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver packclient.DeliverFrameFunc) error
 }
 
 // Config configures a Fetcher.
@@ -221,5 +221,5 @@ func putChunk(w *cache.Workspace, hash chunk.Hash, data []byte) error {
 		return err
 	}
 	defer writer.Close()
-	return writer.Put(hash, data)
+	return writer.Put(chunk.Content{Hash: hash, Data: data})
 }

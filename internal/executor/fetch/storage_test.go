@@ -109,7 +109,7 @@ func (s *fakeStorage) addCatchUp(t testing.TB, request Request, from manifest.Ge
 
 var errOutage = apierror.New(apierror.Unavailable, "storage is down")
 
-func (s *fakeStorage) ReadChunks(ctx context.Context, _ id.Workspace, _ uint64, refs []chunk.Ref, deliver packclient.DeliverFunc) error {
+func (s *fakeStorage) ReadFrames(ctx context.Context, _ id.Workspace, _ uint64, refs []chunk.Ref, deliver packclient.DeliverFrameFunc) error {
 	s.chunkCallCount.Add(1)
 	for _, ref := range refs {
 		if hook := s.beforeChunk.Load(); hook != nil && *hook != nil {
@@ -118,7 +118,7 @@ func (s *fakeStorage) ReadChunks(ctx context.Context, _ id.Workspace, _ uint64, 
 			}
 		}
 		s.sentBytes.Add(int64(ref.Size))
-		if err := deliver(ref.Hash, s.getChunk(ref.Hash)); err != nil {
+		if err := deliver([]chunk.Content{{Hash: ref.Hash, Data: s.getChunk(ref.Hash)}}); err != nil {
 			return err
 		}
 	}

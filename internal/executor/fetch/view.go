@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -233,8 +232,8 @@ func (v *View) ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]b
 
 func (v *View) readFromStorage(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error) {
 	w := v.workspace
-	err := w.fetcher.config.Packs.ReadChunks(ctx, w.ID(), v.minIndex, []chunk.Ref{ref}, func(_ chunk.Hash, data []byte) error {
-		buffer = append(slices.Grow(buffer[:0], len(data)), data...)
+	err := w.fetcher.config.Packs.ReadFrames(ctx, w.ID(), v.minIndex, []chunk.Ref{ref}, func(chunks []chunk.Content) error {
+		buffer = append(buffer[:0], chunks[0].Data...)
 		return nil
 	})
 	if err != nil {

@@ -121,7 +121,7 @@ type deliveryError struct{ error }
 
 // ReadChunks delivers, verified and concurrently, those of refs that peers have or are receiving.
 // deliver must add them to the workspace. The only errors are those of deliver and ctx.
-func (d *Download) ReadChunks(ctx context.Context, refs []chunk.Ref, deliver packclient.DeliverFunc) error {
+func (d *Download) ReadChunks(ctx context.Context, refs []chunk.Ref, deliver packclient.DeliverFrameFunc) error {
 	if d == nil {
 		return nil
 	}
@@ -191,7 +191,7 @@ func groupFrames(refs []chunk.Ref) [][]chunk.Ref {
 }
 
 // readFromSource requests each chunk once, over streams that take turns in path order.
-func (d *Download) readFromSource(ctx context.Context, source *pb.PeerSource, rank uint64, refs []chunk.Ref, abandonIfSlow bool, deliver packclient.DeliverFunc) error {
+func (d *Download) readFromSource(ctx context.Context, source *pb.PeerSource, rank uint64, refs []chunk.Ref, abandonIfSlow bool, deliver packclient.DeliverFrameFunc) error {
 	n := d.transfer.network
 	frames, streamCount := groupFrames(refs), int(min(1+SumSizes(refs)/bytesPerStream, maxStreamCount))
 	group, ctx := errgroup.WithContext(ctx)
@@ -217,7 +217,7 @@ func (d *Download) readFromSource(ctx context.Context, source *pb.PeerSource, ra
 	return group.Wait()
 }
 
-func (n *Network) receiveChunks(ctx context.Context, source *pb.PeerSource, request *pb.ReadPeerChunksRequest, frames [][]chunk.Ref, monitor *rateMonitor, deliver packclient.DeliverFunc) error {
+func (n *Network) receiveChunks(ctx context.Context, source *pb.PeerSource, request *pb.ReadPeerChunksRequest, frames [][]chunk.Ref, monitor *rateMonitor, deliver packclient.DeliverFrameFunc) error {
 	for _, refs := range frames {
 		monitor.remainingBytes += SumSizes(refs)
 	}
@@ -246,29 +246,31 @@ func (n *Network) receiveChunks(ctx context.Context, source *pb.PeerSource, requ
 }
 
 // deliverFrame verifies a whole frame before it relays or delivers any of it.
-func (n *Network) deliverFrame(frame *pb.PeerFrame, refs []chunk.Ref, deliver packclient.DeliverFunc) error {
+func (n *Network) deliverFrame(frame *pb.PeerFrame, refs []chunk.Ref, deliver packclient.DeliverFrameFunc) error {
 	buffer := pool.Get(2 * chunk.MaxSize)
 	defer pool.Put(buffer)
-	hashes, contents, err := decodeFrame(frame, refs, buffer)
+	chunks, err := decodeFrame(frame, refs, buffer)
 	if err != nil {
 		return err
 	}
+	hashes := make([]chunk.Hash, len(chunks))
+	for index, content := range chunks {
+		hashes[index] = content.Hash
+	}
 	n.frames.Add(computeFrameKey(hashes), frame.GetData())
-	for i, hash := range hashes {
-		if err := deliver(hash, contents[i]); err != nil {
-			return deliveryError{err}
-		}
+	if err := deliver(chunks); err != nil {
+		return deliveryError{err}
 	}
 	return nil
 }
 
 // decodeFrame returns the verified chunks of a frame that was requested as refs.
-func decodeFrame(frame *pb.PeerFrame, refs []chunk.Ref, buffer []byte) (hashes []chunk.Hash, contents [][]byte, err error) {
+func decodeFrame(frame *pb.PeerFrame, refs []chunk.Ref, buffer []byte) ([]chunk.Content, error) {
 	data, err := chunk.Decode(buffer, frame.GetData())
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	omitted := frame.GetOmitted()
+	chunks, omitted := make([]chunk.Content, 0, len(refs)), frame.GetOmitted()
 	for position, ref := range refs {
 		if len(omitted) > 0 && int(omitted[0]) == position {
 			omitted = omitted[1:]
@@ -276,12 +278,12 @@ func decodeFrame(frame *pb.PeerFrame, refs []chunk.Ref, buffer []byte) (hashes [
 		}
 		content := data[:min(ref.Size, len(data))]
 		if err := chunk.Verify(ref.Hash, content); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		hashes, contents, data = append(hashes, ref.Hash), append(contents, content), data[len(content):]
+		chunks, data = append(chunks, chunk.Content{Hash: ref.Hash, Data: content}), data[len(content):]
 	}
 	if len(data) > 0 {
-		return nil, nil, fmt.Errorf("%w: %d bytes follow the last chunk of a frame", chunk.ErrCorrupt, len(data))
+		return nil, fmt.Errorf("%w: %d bytes follow the last chunk of a frame", chunk.ErrCorrupt, len(data))
 	}
-	return hashes, contents, nil
+	return chunks, nil
 }

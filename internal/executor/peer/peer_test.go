@@ -36,12 +36,12 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add(chunk.Encode(nil, []byte("second")), uint32(0))
 	f.Add(chunk.Encode(nil, []byte("firstsecond!")), uint32(2))
 	f.Fuzz(func(t *testing.T, data []byte, omitted uint32) {
-		hashes, contents, err := decodeFrame(&pb.PeerFrame{Data: data, Omitted: []uint32{omitted}}, refs, nil)
+		chunks, err := decodeFrame(&pb.PeerFrame{Data: data, Omitted: []uint32{omitted}}, refs, nil)
 		if err != nil {
 			require.ErrorIs(t, err, chunk.ErrCorrupt)
 		}
-		for i, hash := range hashes {
-			require.NoError(t, chunk.Verify(hash, contents[i]))
+		for _, content := range chunks {
+			require.NoError(t, chunk.Verify(content.Hash, content.Data))
 		}
 	})
 }
