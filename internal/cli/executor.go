@@ -40,6 +40,7 @@ while it is stopped, and it recovers them when it starts.`,
 	flags.StringVar(&config.SocketGroup, "socket-group", "", "also open the socket to this `group`")
 	addSizeFlag(flags, &config.CacheSize, "cache-size", "bound on the cache, in `BYTES` or as in 200GB (default half of its file system)")
 	flags.BoolVar(&config.DisablePeerSharing, "no-peer-sharing", false, "read from storage only, and serve no other executor")
+	flags.BoolVar(&config.PreferPeers, "prefer-peers", false, "read from an executor in this zone even while storage is idle: less cross-zone traffic, slower cold mounts")
 	addSizeFlag(flags, &config.PeerUploadRate, "peer-upload-rate", "cap on the `BYTES` per second sent to other executors (default none)")
 	flags.DurationVar(&config.PeerTimeout, "peer-timeout", 0, "how long another executor may be silent before a download leaves it (default 3s)")
 	addChoiceFlag(command, &config.Backend, "backend", "how snapshots are built (default auto)", "auto", "overlay", "copy")

@@ -55,6 +55,8 @@ type Config struct {
 	// mount, and is off because storage then sends one copy per executor. Set it where executors cannot reach one another.
 	// See journal/peer-sharing.md.
 	DisablePeerSharing bool
+	// PreferPeers is fetch.Config.PreferPeers.
+	PreferPeers bool
 	// PeerUploadRate is fetch.Config.UploadRateLimit.
 	PeerUploadRate int64
 	// PeerTimeout is how long a peer may be silent. 0 is the default.
@@ -136,7 +138,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if s.fetcher, err = fetch.Open(fetch.Config{
 		Directory: filepath.Join(s.dataDirectory, "cache"), SizeLimit: config.CacheSize, Identity: self,
-		AdvertiseAddress: peerAddress, UploadRateLimit: config.PeerUploadRate, PeerTimeout: config.PeerTimeout, Storage: s.storage, Packs: packs,
+		AdvertiseAddress: peerAddress, PreferPeers: config.PreferPeers, UploadRateLimit: config.PeerUploadRate, PeerTimeout: config.PeerTimeout, Storage: s.storage, Packs: packs,
 	}); err != nil {
 		return err
 	}

@@ -122,6 +122,7 @@ func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error)
 		}
 		if err == nil {
 			p.request.CatchUp, p.request.CatchUpFrom = response.GetCatchUp(), manifest.Generation(proposal.GetCachedGeneration())
+			p.request.TotalBytes = p.result.GetGeneration().GetTotalBytes()
 			s.workspaceIDs.Add(open.GetWorkspace(), p.request.WorkspaceID)
 			return p, nil
 		}

@@ -348,8 +348,12 @@ type FindSourceRequest struct {
 	// The generation that the caller already has, if any.
 	CachedGeneration uint64 `protobuf:"varint,3,opt,name=cached_generation,json=cachedGeneration,proto3" json:"cached_generation,omitempty"`
 	// The sources that were tried, and the last one again if it did not answer correctly.
-	Excluded      []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
-	Failed        string   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	Excluded []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	Failed   string   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The uncompressed bytes that a new transfer needs, or 0 if that is unknown.
+	ExpectedBytes int64 `protobuf:"varint,6,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	// Name a peer even if storage has bandwidth to spare.
+	PrefersPeers  bool `protobuf:"varint,7,opt,name=prefers_peers,json=prefersPeers,proto3" json:"prefers_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,10 +423,26 @@ func (x *FindSourceRequest) GetFailed() string {
 	return ""
 }
 
+func (x *FindSourceRequest) GetExpectedBytes() int64 {
+	if x != nil {
+		return x.ExpectedBytes
+	}
+	return 0
+}
+
+func (x *FindSourceRequest) GetPrefersPeers() bool {
+	if x != nil {
+		return x.PrefersPeers
+	}
+	return false
+}
+
 type PeerSource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The peer serves only what it already has, and so is no link of a chain.
+	IsHolder      bool `protobuf:"varint,3,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +489,13 @@ func (x *PeerSource) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *PeerSource) GetIsHolder() bool {
+	if x != nil {
+		return x.IsHolder
+	}
+	return false
 }
 
 type FindSourceResponse struct {
@@ -947,17 +974,20 @@ const file_peer_proto_rawDesc = "" +
 	"\ttransfers\x18\x04 \x03(\v2\x17.snapws.v1.PeerTransferR\ttransfers\"1\n" +
 	"\x10AnnounceResponse\x12\x1d\n" +
 	"\n" +
-	"needs_full\x18\x01 \x01(\bR\tneedsFull\"\xdb\x01\n" +
+	"needs_full\x18\x01 \x01(\bR\tneedsFull\"\xa7\x02\n" +
 	"\x11FindSourceRequest\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.snapws.v1.TrackerCallerR\x06caller\x123\n" +
 	"\btransfer\x18\x02 \x01(\v2\x17.snapws.v1.PeerTransferR\btransfer\x12+\n" +
 	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\x12\x1a\n" +
 	"\bexcluded\x18\x04 \x03(\tR\bexcluded\x12\x16\n" +
-	"\x06failed\x18\x05 \x01(\tR\x06failed\":\n" +
+	"\x06failed\x18\x05 \x01(\tR\x06failed\x12%\n" +
+	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12#\n" +
+	"\rprefers_peers\x18\a \x01(\bR\fprefersPeers\"W\n" +
 	"\n" +
 	"PeerSource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x97\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tis_holder\x18\x03 \x01(\bR\bisHolder\"\x97\x01\n" +
 	"\x12FindSourceResponse\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12-\n" +
 	"\x06source\x18\x02 \x01(\v2\x15.snapws.v1.PeerSourceR\x06source\x12>\n" +

@@ -22,7 +22,7 @@ var fileCount = flag.Int("files", 80_000, "number of files, of 25 kB on average,
 
 // BenchmarkColdMount times a mount on an empty executor and then reads: of 100 scattered files on one thread, or of all on eight.
 func BenchmarkColdMount(b *testing.B) {
-	cluster := testcluster.Start(b, testcluster.Config{ExecutorCount: 4, Backend: testcluster.Overlay})
+	cluster := testcluster.Start(b, testcluster.Config{ExecutorCount: 4, Backend: testcluster.Overlay, ExecutorFlags: []string{"--prefer-peers"}})
 	holder, executor := cluster.Executors[0], cluster.Executors[3] // They share a zone.
 	spec, source := tree.NewSpec(1, *fileCount, int64(*fileCount)*25_000), cluster.NewPath()
 	require.NoError(b, tree.Generate(source, spec))

@@ -180,7 +180,7 @@ func (d *download) run() {
 	w, f := d.workspace, d.workspace.fetcher
 	defer w.release()
 	if d.isShared {
-		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.generation))
+		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.generation, d.totalBytes))
 	}
 	shared := d.shared.Load()
 	shared.MarkManifestResolved()

@@ -43,6 +43,10 @@ type Config struct {
 	// It is off (0) because a capped relay slows every executor after it; set it where runs
 	// need guaranteed upload bandwidth. See journal/peer-sharing.md.
 	UploadRateLimit int64
+	// PreferPeers reads from a peer in the zone even while storage is idle, which saves cross-zone
+	// traffic. It is off because a peer must compress what it sends, which makes a cold mount slower;
+	// set it where cross-zone bytes cost more than that. See journal/peer-sharing.md.
+	PreferPeers bool
 	// PeerTimeout is peer.Config.Timeout.
 	PeerTimeout time.Duration
 	Storage     Storage
@@ -93,7 +97,7 @@ func Open(config Config) (*Fetcher, error) {
 	if config.Identity != nil {
 		f.network = peer.NewNetwork(peer.Config{
 			Identity: config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Timeout: config.PeerTimeout,
-			Cache: opened, Cluster: config.Storage,
+			PreferPeers: config.PreferPeers, Cache: opened, Cluster: config.Storage,
 		})
 	}
 	return f, nil

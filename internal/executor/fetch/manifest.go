@@ -84,7 +84,7 @@ func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
 	// Storage sends a catch-up unless the difference is large.
 	isLarge := baseGeneration == 0 || request.CatchUp == nil && baseGeneration == request.CatchUpFrom
 	if isLarge && o.needsChunks {
-		o.shared = o.fetcher.network.StartDownload(ctx, o.Workspace, request.Generation)
+		o.shared = o.fetcher.network.StartDownload(ctx, o.Workspace, request.Generation, max(0, request.TotalBytes-base.TotalBytes()))
 		defer o.shared.MarkManifestResolved()
 		baseGeneration, base = o.readFromPeers(ctx, baseGeneration, base)
 		if tree, found := o.getCachedTree(); found {
@@ -133,7 +133,8 @@ func (o *operation) readFromStorage(ctx context.Context, baseGeneration manifest
 	request := &pb.ReadManifestRequest{
 		MinIndex: o.request.MinIndex, WorkspaceId: o.ID().Bytes(), FromGeneration: uint64(baseGeneration), ToGeneration: uint64(o.request.Generation),
 	}
-	if o.needsChunks {
+	// Storage looks up each chunk to find the inline ones, which only delays a whole manifest that needs packs anyway.
+	if o.needsChunks && (baseGeneration != 0 || o.request.TotalBytes <= maxInlineBytes) {
 		request.MaxInlineBytes = maxInlineBytes
 	}
 	page, err := o.fetcher.config.Storage.ReadManifest(ctx, request)

@@ -32,6 +32,8 @@ type Request struct {
 	WorkspaceID id.Workspace
 	Generation  manifest.Generation
 	Digest      manifest.Digest
+	// TotalBytes is the sum of the file sizes, or 0 if it is unknown. It only guides the choice of a source.
+	TotalBytes int64
 	// MinIndex is a log index at which the generation is pinned. 0 makes reads linearizable.
 	MinIndex uint64
 	// CatchUpFrom is the generation that storage was told is cached, and CatchUp the difference from it, if it was sent.

@@ -28,8 +28,11 @@ const (
 	// After maxSlowCount slow sources the cause is taken to be this executor.
 	maxSlowCount = 2
 	// Streams share a link, so each one more adds a frame's transfer time to every hop of a chain.
-	bytesPerStream = 256 << 20
-	maxStreamCount = 4
+	bytesPerChainStream = 256 << 20
+	maxChainStreamCount = 4
+	// One stream moves about 200 MB/s, so a holder, which is only one hop away, gets more.
+	bytesPerHolderStream = 16 << 20
+	maxHolderStreamCount = 8
 
 	maxFrameChunks   = 4096
 	maxFrameBytes    = chunk.MaxEncodedSize + 4*maxFrameChunks
@@ -82,7 +85,7 @@ func (d *Download) ReadManifest(ctx context.Context, fromGeneration, generation 
 		}
 		// A peer that lacks only the older manifest of a difference can still have the chunks.
 		if failed := reportFailure(source, err); (failed != "" || fromGeneration == 0) && t.dropSource(source) {
-			t.findSource(ctx, failed)
+			t.findSource(ctx, &pb.FindSourceRequest{Failed: failed})
 		}
 	}
 	return false
@@ -157,7 +160,7 @@ func (d *Download) ReadChunks(ctx context.Context, refs []chunk.Ref, deliver pac
 			return nil
 		}
 		if wasCurrent {
-			t.findSource(ctx, failed)
+			t.findSource(ctx, &pb.FindSourceRequest{Failed: failed})
 		}
 		// A congested link can stall a connection to a healthy peer. If the alternative is one more
 		// copy from storage, a peer that was delivering gets a new connection.
@@ -193,7 +196,10 @@ func groupFrames(refs []chunk.Ref) [][]chunk.Ref {
 // readFromSource requests each chunk once, over streams that take turns in path order.
 func (d *Download) readFromSource(ctx context.Context, source *pb.PeerSource, rank uint64, refs []chunk.Ref, abandonIfSlow bool, deliver packclient.DeliverFrameFunc) error {
 	n := d.transfer.network
-	frames, streamCount := groupFrames(refs), int(min(1+SumSizes(refs)/bytesPerStream, maxStreamCount))
+	frames, streamCount := groupFrames(refs), int(min(1+SumSizes(refs)/bytesPerChainStream, maxChainStreamCount))
+	if source.GetIsHolder() {
+		streamCount = int(min(1+SumSizes(refs)/bytesPerHolderStream, maxHolderStreamCount))
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for streamIndex := range streamCount {
 		group.Go(func() error {

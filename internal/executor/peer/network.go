@@ -32,7 +32,7 @@ const (
 	// DefaultTimeout is long, because giving up early on a peer or a tracker can cost storage one more copy.
 	DefaultTimeout = 3 * time.Second
 	// maxUploadCount bounds the streams that an executor serves. A refused peer asks for another source.
-	maxUploadCount = 32
+	maxUploadCount = 64
 	// frameCacheLength bounds the recently received frames that are relayed without compressing them again.
 	frameCacheLength = 128
 )
@@ -55,6 +55,8 @@ type Config struct {
 	Address string
 	// UploadRateLimit caps the bytes per second sent to peers. 0 is no cap.
 	UploadRateLimit int64
+	// PreferPeers declines the spare bandwidth of storage.
+	PreferPeers bool
 	// Timeout is how long a peer may be silent. The default is DefaultTimeout.
 	Timeout time.Duration
 	Cache   *cache.Cache

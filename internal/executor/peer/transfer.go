@@ -56,8 +56,9 @@ type Download struct {
 }
 
 // StartDownload registers a download of generation with the tracker, unless one of the workspace is
-// running. Until Close, peers wait for what the workspace gains. It returns nil if sharing is off.
-func (n *Network) StartDownload(ctx context.Context, workspace *cache.Workspace, generation manifest.Generation) *Download {
+// running. Until Close, peers wait for what the workspace gains. expectedBytes is 0 if the size is unknown.
+// It returns nil if sharing is off.
+func (n *Network) StartDownload(ctx context.Context, workspace *cache.Workspace, generation manifest.Generation, expectedBytes int64) *Download {
 	if n == nil || n.config.Address == "" {
 		return nil
 	}
@@ -77,7 +78,7 @@ func (n *Network) StartDownload(ctx context.Context, workspace *cache.Workspace,
 	t.downloads[d], t.generation = struct{}{}, max(t.generation, generation)
 	n.mutex.Unlock()
 	if !running {
-		t.findSource(ctx, "")
+		t.findSource(ctx, &pb.FindSourceRequest{ExpectedBytes: expectedBytes, PrefersPeers: n.config.PreferPeers})
 		close(t.ranked)
 	}
 	return d
@@ -129,14 +130,12 @@ func (t *transfer) toProto() *pb.PeerTransfer {
 	}
 }
 
-// findSource asks the tracker for a source that is not excluded. failed names one that misbehaved.
-func (t *transfer) findSource(ctx context.Context, failed string) {
+// findSource asks the tracker for a source that is not excluded. It adds the transfer's state to request.
+func (t *transfer) findSource(ctx context.Context, request *pb.FindSourceRequest) {
 	n := t.network
 	n.mutex.Lock()
 	trackers, _ := n.rankTrackers(t.workspaceID)
-	request := &pb.FindSourceRequest{
-		Caller: n.newCaller(), Transfer: t.toProto(), CachedGeneration: uint64(t.cachedGeneration), Excluded: slices.Clone(t.excluded), Failed: failed,
-	}
+	request.Caller, request.Transfer, request.CachedGeneration, request.Excluded = n.newCaller(), t.toProto(), uint64(t.cachedGeneration), slices.Clone(t.excluded)
 	n.mutex.Unlock()
 	_ = n.callTracker(ctx, trackers[:min(len(trackers), maxTrackerAttempts)], func(ctx context.Context, tracker *trackerState) error {
 		response, err := tracker.client.FindSource(ctx, request)

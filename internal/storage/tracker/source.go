@@ -14,6 +14,17 @@ import (
 // whole before it is relayed, so a chain would add its transfer time at every hop.
 const manifestFanOut = 4
 
+// A peer compresses what it sends, and storage has the frames compressed already, so storage
+// is the faster source for as long as its links are idle. See journal/peer-sharing.md.
+const (
+	// spareBytesPerSecond and spareBurstBytes are the token bucket that a tracker charges for all transfers
+	// that it sends to storage. The rate is 5% of one 10 Gbit/s link.
+	spareBytesPerSecond = 64 << 20
+	spareBurstBytes     = 4 << 30
+	// minSpareBytes is the size below which a peer is as fast as storage.
+	minSpareBytes = 32 << 20
+)
+
 // candidate is an executor that a transfer could read from.
 type candidate struct {
 	*executor
@@ -23,7 +34,9 @@ type candidate struct {
 	childCount int
 }
 
-func (c candidate) toProto() *pb.PeerSource { return &pb.PeerSource{Name: c.Name, Address: c.address} }
+func (c candidate) toProto() *pb.PeerSource {
+	return &pb.PeerSource{Name: c.Name, Address: c.address, IsHolder: c.rank == 0}
+}
 
 // findSource picks the executor in the caller's zone that serves the fewest transfers.
 // Simultaneous transfers thus form a chain, in which every link sends each byte once.
@@ -49,7 +62,10 @@ func (t *Tracker) findSource(subject identity.Subject, request *pb.FindSourceReq
 	}
 
 	response := &pb.FindSourceResponse{Rank: own.rank}
-	if candidates := t.listCandidates(caller, workspaceID, own, request, now); len(candidates) > 0 {
+	candidates := t.listCandidates(caller, workspaceID, own, request, now)
+	if len(candidates) == 0 || t.prefersStorage(request, candidates, now) {
+		t.spareBytes.AllowN(now, int(min(max(request.GetExpectedBytes(), 0), int64(t.spareBytes.TokensAt(now)))))
+	} else {
 		best := slices.MinFunc(candidates, func(a, b candidate) int {
 			return cmp.Or(cmp.Compare(a.childCount, b.childCount), cmp.Compare(a.distance, b.distance), cmp.Compare(a.rank, b.rank))
 		})
@@ -63,6 +79,13 @@ func (t *Tracker) findSource(subject identity.Subject, request *pb.FindSourceReq
 	caller.transfers[workspaceID] = own
 	t.updateIndex(caller, workspaceID)
 	return response, nil
+}
+
+// prefersStorage reports whether a transfer is large, alone in its zone, and within the spare bandwidth of storage.
+func (t *Tracker) prefersStorage(request *pb.FindSourceRequest, candidates []candidate, now time.Time) bool {
+	byteCount := request.GetExpectedBytes()
+	isAlone := !slices.ContainsFunc(candidates, func(c candidate) bool { return c.rank != 0 })
+	return !request.GetPrefersPeers() && isAlone && byteCount >= minSpareBytes && float64(byteCount) <= t.spareBytes.TokensAt(now)
 }
 
 func (t *Tracker) listCandidates(caller *executor, workspaceID id.Workspace, own transfer, request *pb.FindSourceRequest, now time.Time) []candidate {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/id"
@@ -38,6 +39,7 @@ type Tracker struct {
 	byWorkspace map[id.Workspace]map[*executor]struct{}
 	lastRank    uint64
 	sweepTime   time.Time
+	spareBytes  *rate.Limiter
 }
 
 type executor struct {
@@ -68,7 +70,10 @@ type transfer struct {
 
 // New returns an empty Tracker.
 func New() *Tracker {
-	return &Tracker{executors: make(map[string]*executor), byWorkspace: make(map[id.Workspace]map[*executor]struct{})}
+	return &Tracker{
+		executors: make(map[string]*executor), byWorkspace: make(map[id.Workspace]map[*executor]struct{}),
+		spareBytes: rate.NewLimiter(spareBytesPerSecond, spareBurstBytes),
+	}
 }
 
 // Handler returns the path and the handler of the service, which only executors may call.

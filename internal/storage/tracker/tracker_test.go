@@ -133,3 +133,32 @@ func TestStateIsSoft(t *testing.T) {
 	require.Len(t, f.tracker.executors, 1)
 	require.Empty(t, f.tracker.byWorkspace)
 }
+
+func TestStorageServesLoneTransfersWithinItsSpareBandwidth(t *testing.T) {
+	f := newFixture(t)
+	f.hold("a-holder", 7)
+	usesStorage := func(name string, request *pb.FindSourceRequest) bool {
+		return f.findSource(name, 7, 0, request).GetSource() == nil
+	}
+	finish := func(name string) { f.announce(name, &pb.AnnounceRequest{}) }
+	require.False(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: minSpareBytes - 1}), "a small transfer")
+	require.False(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: 1 << 30, PrefersPeers: true}))
+	require.True(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: 1 << 30}))
+	require.False(t, usesStorage("a2", &pb.FindSourceRequest{ExpectedBytes: 1 << 30}), "a second transfer in the zone")
+	finish("a1")
+	finish("a2")
+	require.True(t, usesStorage("b1", &pb.FindSourceRequest{ExpectedBytes: 2 * spareBurstBytes}), "a zone without a holder")
+	require.False(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: minSpareBytes}), "that transfer took the spare bandwidth")
+
+	// One of five trackers at 25 GB/s.
+	const transferBytes, transferCount = 500e6, 1000
+	storageCount := 0
+	for range transferCount {
+		f.now = f.now.Add(100 * time.Millisecond)
+		f.hold("a-holder", 7)
+		if usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: transferBytes}) {
+			storageCount++
+		}
+	}
+	require.InDelta(t, 0.013, float64(storageCount)/transferCount, 0.002)
+}
