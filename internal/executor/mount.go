@@ -157,7 +157,7 @@ func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open 
 	record.Generation, record.Digest = uint64(p.request.Generation), p.request.Digest[:]
 	next := &instance{id: p.mountID, record: record}
 	if next.ledger, err = s.writer.OpenLedger(&mountstore.Mount{ID: p.mountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
-		p.request.Holder, p.request.Lazy = p.mountID, record.GetLazy()
+		p.request.Holder, p.request.Lazy, p.request.Prepare = p.mountID, record.GetLazy(), s.backend.Prepare
 		next.view, err = s.fetcher.OpenView(ctx, p.request)
 	}
 	if err != nil {

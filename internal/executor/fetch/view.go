@@ -41,6 +41,8 @@ type Request struct {
 	CatchUpFrom manifest.Generation
 	// Lazy returns the view once the manifest is local.
 	Lazy bool
+	// Prepare, if set, runs beside the download of a complete view of a workspace that is not cached.
+	Prepare func(id.Workspace, manifest.Tree)
 	// Holder keeps the view across restarts. It is zero for a view that ends with the process.
 	Holder id.Mount
 }
@@ -78,21 +80,21 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 		return nil, err
 	}
 	view := &View{Pin: w.Pin(request.Holder, request.Generation, tree), workspace: w, minIndex: request.MinIndex, stopCompletion: func() {}}
+	// On a cold cache these steps take O(workspace), so they run while the missing chunks are listed and fetched.
+	var coldSteps sync.WaitGroup
 	if w.GetCompleteGeneration() == 0 {
-		// A whole manifest is written while the missing chunks are listed and fetched. Persist waits for it.
-		w.retain()
-		f.startTask(func() { defer w.release(); w.FlushManifests() })
+		coldSteps.Go(w.FlushManifests)
+		if request.Prepare != nil && !request.Lazy {
+			coldSteps.Go(func() { request.Prepare(w.ID(), tree) })
+		}
 	}
 	if request.Lazy {
-		// Both steps take O(workspace) on a cold cache.
-		var flush sync.WaitGroup
-		flush.Go(o.FlushManifests)
 		err = o.startCompletion(view)
-		flush.Wait()
 	} else {
 		err = o.completeView(ctx, view, view.Attach)
 		o.shared.Close()
 	}
+	coldSteps.Wait()
 	if err == nil {
 		err = view.Persist(isRecovery && !request.Lazy)
 	}

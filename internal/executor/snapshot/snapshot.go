@@ -62,6 +62,8 @@ type Spec struct {
 // Backend creates mounts. The caller serializes the calls that concern one target.
 type Backend interface {
 	Name() string
+	// Prepare does in advance what a Mount of tree can do without its chunks. It is optional.
+	Prepare(workspaceID id.Workspace, tree manifest.Tree)
 	// Mount publishes the snapshot atomically. A failure leaves nothing at the target.
 	Mount(ctx context.Context, spec Spec) (Mount, error)
 	// Recover resumes a mount of an earlier process, with its changes, also after

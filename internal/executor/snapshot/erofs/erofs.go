@@ -72,73 +72,108 @@ type dirent struct {
 	fileType uint8
 }
 
-// builder appends inodes to the body, where the root has inode number 1. Data that does not fit
+// Layout is an image that lacks only the positions of its chunks, so it can be made before they are local.
+//
+// Inodes are appended to the body, where the root has inode number 1. Data that does not fit
 // beside its inode gets blocks of the body, whose addresses are known only once the header's size is.
-type builder struct {
-	Image
-	children  map[string][]manifest.Entry
-	locate    Locator
-	deviceIDs map[string]uint16
-	now       int64
+type Layout struct {
+	image    Image
+	children map[string][]manifest.Entry
+	now      int64
+	rootNid  uint64
 	// blockAddressOffsets lists the fields that hold a block address relative to the body.
 	blockAddressOffsets []int
+	files               []chunkedFile
 	inodeCount          uint64
 }
 
-// Build encodes a layer: children lists each directory's entries in name order, and the root is "".
-// All files belong to user and group 0, and directories have the current time.
-func Build(children map[string][]manifest.Entry, locate Locator) (Image, error) {
-	b := builder{children: children, locate: locate, deviceIDs: map[string]uint16{}, now: time.Now().UnixNano()}
-	expectedSize := 2 * BlockSize
-	for _, entries := range children {
-		expectedSize += 160 * (1 + len(entries))
-	}
-	b.Body = make([]byte, nidUnit, expectedSize) // Inode number 0 reads as a deleted directory entry.
-	rootNid, err := b.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: 0o700}, 0)
-	if err != nil {
-		return Image{}, err
-	}
-	b.alignBody(BlockSize)
-	b.writeHeader(rootNid)
-	b.EntryCount = int(b.inodeCount) - 1
-	return b.Image, nil
+// chunkedFile is a file whose chunk indexes start at offset in the body.
+type chunkedFile struct {
+	path   string
+	offset int
+	chunks []chunk.Hash
 }
 
-func (b *builder) writeHeader(rootNid uint64) {
-	b.Header = make([]byte, roundUp((deviceTableSlot+len(b.Devices))*deviceSlotSize, BlockSize))
-	headerBlocks := uint32(len(b.Header) / BlockSize)
-	for _, offset := range b.blockAddressOffsets {
-		littleEndian.PutUint32(b.Body[offset:], littleEndian.Uint32(b.Body[offset:])+headerBlocks)
+// NewLayout encodes a layer: children lists each directory's entries in name order, and the root is "".
+// All files belong to user and group 0, and directories have the current time.
+func NewLayout(children map[string][]manifest.Entry) *Layout {
+	l := &Layout{children: children, now: time.Now().UnixNano()}
+	entryCount := 0
+	for _, entries := range children {
+		entryCount += len(entries)
+	}
+	l.files = make([]chunkedFile, 0, entryCount)
+	l.image.Body = make([]byte, nidUnit, 2*BlockSize+160*(len(children)+entryCount)) // Inode number 0 reads as a deleted directory entry.
+	l.rootNid = l.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: 0o700}, 0)
+	l.alignBody(BlockSize)
+	l.children, l.image.EntryCount = nil, int(l.inodeCount)-1
+	return l
+}
+
+// Build completes the image. It can be called only once.
+func (l *Layout) Build(locate Locator) (Image, error) {
+	deviceIDs := map[string]uint16{}
+	for _, file := range l.files {
+		for index, hash := range file.chunks {
+			segmentPath, offset, ok := locate(hash)
+			if !ok || offset%BlockSize != 0 || offset/BlockSize >= math.MaxUint32 {
+				return Image{}, fmt.Errorf("chunk %s of %q has no aligned position in the cache", hash, file.path)
+			}
+			deviceID, ok := deviceIDs[segmentPath]
+			if !ok {
+				if len(l.image.Devices) == math.MaxInt16 {
+					return Image{}, fmt.Errorf("the snapshot spans more than %d segments", math.MaxInt16)
+				}
+				l.image.Devices = append(l.image.Devices, segmentPath)
+				deviceID = uint16(len(l.image.Devices)) // Device 0 is the image itself.
+				deviceIDs[segmentPath] = deviceID
+			}
+			chunkIndex := l.image.Body[file.offset+index*chunkIndexSize:]
+			littleEndian.PutUint16(chunkIndex[2:], deviceID)
+			littleEndian.PutUint32(chunkIndex[4:], uint32(offset/BlockSize))
+		}
+	}
+	l.writeHeader()
+	return l.image, nil
+}
+
+func (l *Layout) writeHeader() {
+	l.image.Header = make([]byte, roundUp((deviceTableSlot+len(l.image.Devices))*deviceSlotSize, BlockSize))
+	headerBlocks := uint32(len(l.image.Header) / BlockSize)
+	for _, offset := range l.blockAddressOffsets {
+		littleEndian.PutUint32(l.image.Body[offset:], littleEndian.Uint32(l.image.Body[offset:])+headerBlocks)
 	}
 	features := uint32(featureChunkedFile)
-	if len(b.Devices) > 0 {
+	if len(l.image.Devices) > 0 {
 		features |= featureDeviceTable
 	}
-	superblock := b.Header[superblockOffset:]
+	superblock := l.image.Header[superblockOffset:]
 	littleEndian.PutUint32(superblock[0:], magicNumber)
 	superblock[12] = blockBits
-	littleEndian.PutUint16(superblock[14:], uint16(rootNid))
-	littleEndian.PutUint64(superblock[16:], b.inodeCount)
-	littleEndian.PutUint64(superblock[24:], uint64(b.now/1e9))
-	littleEndian.PutUint32(superblock[36:], headerBlocks+uint32(len(b.Body)/BlockSize))
+	littleEndian.PutUint16(superblock[14:], uint16(l.rootNid))
+	littleEndian.PutUint64(superblock[16:], l.inodeCount)
+	littleEndian.PutUint64(superblock[24:], uint64(l.now/1e9))
+	littleEndian.PutUint32(superblock[36:], headerBlocks+uint32(len(l.image.Body)/BlockSize))
 	littleEndian.PutUint32(superblock[40:], headerBlocks)
 	// An upper directory holds file handles of the image it was first mounted over.
 	// A fresh UUID makes overlayfs ignore them in a rebuilt image, whose inode numbers differ.
 	_, _ = rand.Read(superblock[48:64])
 	littleEndian.PutUint32(superblock[80:], features)
-	littleEndian.PutUint16(superblock[86:], uint16(len(b.Devices)))
+	littleEndian.PutUint16(superblock[86:], uint16(len(l.image.Devices)))
 	littleEndian.PutUint16(superblock[88:], deviceTableSlot)
 }
 
 func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
 
 // extendBody appends length zero bytes and returns their offset.
-func (b *builder) extendBody(length int) int {
-	b.Body = append(b.Body, make([]byte, length)...)
-	return len(b.Body) - length
+func (l *Layout) extendBody(length int) int {
+	l.image.Body = append(l.image.Body, make([]byte, length)...)
+	return len(l.image.Body) - length
 }
 
-func (b *builder) alignBody(unit int) { b.extendBody(roundUp(len(b.Body), unit) - len(b.Body)) }
+func (l *Layout) alignBody(unit int) {
+	l.extendBody(roundUp(len(l.image.Body), unit) - len(l.image.Body))
+}
 
 // inode is an extended inode. union is its block address, device number or chunk format.
 type inode struct {
@@ -151,20 +186,20 @@ type inode struct {
 }
 
 // addInode appends an inode, with inlineSize bytes after it in the same block, and returns its offset.
-func (b *builder) addInode(fields inode, inlineSize int) int {
-	b.alignBody(nidUnit)
-	if len(b.Body)%BlockSize+inodeSize+inlineSize > BlockSize {
-		b.alignBody(BlockSize)
+func (l *Layout) addInode(fields inode, inlineSize int) int {
+	l.alignBody(nidUnit)
+	if len(l.image.Body)%BlockSize+inodeSize+inlineSize > BlockSize {
+		l.alignBody(BlockSize)
 	}
-	offset := b.extendBody(inodeSize + inlineSize)
-	b.inodeCount++
-	data, modified := b.Body[offset:], unix.NsecToTimespec(fields.modifiedNanos)
+	offset := l.extendBody(inodeSize + inlineSize)
+	l.inodeCount++
+	data, modified := l.image.Body[offset:], unix.NsecToTimespec(fields.modifiedNanos)
 	seconds, nanos := modified.Unix()
 	littleEndian.PutUint16(data[0:], formatExtended|fields.layout)
 	littleEndian.PutUint16(data[4:], uint16(fields.mode))
 	littleEndian.PutUint64(data[8:], uint64(fields.size))
 	littleEndian.PutUint32(data[16:], fields.union)
-	littleEndian.PutUint32(data[20:], uint32(b.inodeCount))
+	littleEndian.PutUint32(data[20:], uint32(l.inodeCount))
 	littleEndian.PutUint64(data[32:], uint64(seconds))
 	littleEndian.PutUint32(data[40:], uint32(nanos))
 	littleEndian.PutUint32(data[44:], max(fields.linkCount, 1))
@@ -172,25 +207,25 @@ func (b *builder) addInode(fields inode, inlineSize int) int {
 }
 
 // addInodeWithData appends an inode and room for its data, and returns the offsets of both.
-func (b *builder) addInodeWithData(fields inode) (inodeOffset, dataOffset int) {
+func (l *Layout) addInodeWithData(fields inode) (inodeOffset, dataOffset int) {
 	// Half a block bounds the padding that keeps inline data within one block.
 	if fields.size <= BlockSize/2 {
 		fields.layout = layoutInline
-		inodeOffset = b.addInode(fields, int(fields.size)+1) // With a NUL, as below.
+		inodeOffset = l.addInode(fields, int(fields.size)+1) // With a NUL, as below.
 		return inodeOffset, inodeOffset + inodeSize
 	}
-	inodeOffset = b.addInode(fields, 0)
-	b.alignBody(BlockSize)
+	inodeOffset = l.addInode(fields, 0)
+	l.alignBody(BlockSize)
 	// Lookup reads the last name of a block up to a NUL, even past the size, so nothing else may share the block.
-	dataOffset = b.extendBody(roundUp(int(fields.size), BlockSize))
-	littleEndian.PutUint32(b.Body[inodeOffset+16:], uint32(dataOffset/BlockSize))
-	b.blockAddressOffsets = append(b.blockAddressOffsets, inodeOffset+16)
+	dataOffset = l.extendBody(roundUp(int(fields.size), BlockSize))
+	littleEndian.PutUint32(l.image.Body[inodeOffset+16:], uint32(dataOffset/BlockSize))
+	l.blockAddressOffsets = append(l.blockAddressOffsets, inodeOffset+16)
 	return inodeOffset, dataOffset
 }
 
-func (b *builder) addDirectory(directory manifest.Entry, parentNid uint64) (uint64, error) {
-	entries, prefixLength := b.children[directory.Path], len(manifest.GetPrefix(directory.Path))
-	fields := inode{layout: layoutPlain, mode: unix.S_IFDIR | directory.Mode, modifiedNanos: b.now, linkCount: 2}
+func (l *Layout) addDirectory(directory manifest.Entry, parentNid uint64) uint64 {
+	entries, prefixLength := l.children[directory.Path], len(manifest.GetPrefix(directory.Path))
+	fields := inode{layout: layoutPlain, mode: unix.S_IFDIR | directory.Mode, modifiedNanos: l.now, linkCount: 2}
 	dirents := make([]dirent, len(entries), len(entries)+2)
 	for index, entry := range entries {
 		dirents[index] = dirent{name: entry.Path[prefixLength:], fileType: fileTypes[entry.Kind]}
@@ -203,27 +238,23 @@ func (b *builder) addDirectory(directory manifest.Entry, parentNid uint64) (uint
 		dirents = slices.Insert(dirents, index, dirent{name: name, fileType: fileTypes[manifest.Directory]})
 	}
 	fields.size = int64(encodeDirents(dirents, nil))
-	inodeOffset, dataOffset := b.addInodeWithData(fields)
+	inodeOffset, dataOffset := l.addInodeWithData(fields)
 	nid := uint64(inodeOffset / nidUnit)
 	if directory.Path == "" {
 		parentNid = nid
 	}
 	for index := range dirents {
-		var err error
 		switch dirents[index].name {
 		case ".":
 			dirents[index].nid = nid
 		case "..":
 			dirents[index].nid = parentNid
 		default:
-			if dirents[index].nid, err = b.addEntry(entries[0], nid); err != nil {
-				return 0, err
-			}
-			entries = entries[1:]
+			dirents[index].nid, entries = l.addEntry(entries[0], nid), entries[1:]
 		}
 	}
-	encodeDirents(dirents, b.Body[dataOffset:])
-	return nid, nil
+	encodeDirents(dirents, l.image.Body[dataOffset:])
+	return nid
 }
 
 // encodeDirents returns the size of a directory, and writes it to output unless that is nil.
@@ -249,44 +280,27 @@ func encodeDirents(dirents []dirent, output []byte) (size int) {
 	return size
 }
 
-func (b *builder) addEntry(entry manifest.Entry, parentNid uint64) (uint64, error) {
+func (l *Layout) addEntry(entry manifest.Entry, parentNid uint64) uint64 {
 	switch entry.Kind {
 	case manifest.Directory:
-		return b.addDirectory(entry, parentNid)
+		return l.addDirectory(entry, parentNid)
 	case manifest.File:
-		return b.addFile(entry)
+		return l.addFile(entry)
 	case manifest.Symlink:
-		inodeOffset, dataOffset := b.addInodeWithData(inode{mode: unix.S_IFLNK | 0o777, size: int64(len(entry.Target)), modifiedNanos: entry.ModifiedNanos})
-		copy(b.Body[dataOffset:], entry.Target)
-		return uint64(inodeOffset / nidUnit), nil
+		inodeOffset, dataOffset := l.addInodeWithData(inode{mode: unix.S_IFLNK | 0o777, size: int64(len(entry.Target)), modifiedNanos: entry.ModifiedNanos})
+		copy(l.image.Body[dataOffset:], entry.Target)
+		return uint64(inodeOffset / nidUnit)
 	default:
-		return uint64(b.addInode(inode{mode: unix.S_IFCHR}, 0) / nidUnit), nil
+		return uint64(l.addInode(inode{mode: unix.S_IFCHR}, 0) / nidUnit)
 	}
 }
 
-func (b *builder) addFile(entry manifest.Entry) (uint64, error) {
+func (l *Layout) addFile(entry manifest.Entry) uint64 {
 	fields := inode{mode: unix.S_IFREG | entry.Mode, size: entry.Size, modifiedNanos: entry.ModifiedNanos}
 	if entry.Size > 0 {
 		fields.layout, fields.union = layoutChunks, chunkFormatIndexes|uint32(bits.TrailingZeros(chunk.MaxSize/BlockSize))
 	}
-	nid := uint64(b.addInode(fields, 0) / nidUnit)
-	for _, hash := range entry.Chunks {
-		segmentPath, offset, ok := b.locate(hash)
-		if !ok || offset%BlockSize != 0 || offset/BlockSize >= math.MaxUint32 {
-			return 0, fmt.Errorf("chunk %s of %q has no aligned position in the cache", hash, entry.Path)
-		}
-		deviceID, ok := b.deviceIDs[segmentPath]
-		if !ok {
-			if len(b.Devices) == math.MaxInt16 {
-				return 0, fmt.Errorf("the snapshot spans more than %d segments", math.MaxInt16)
-			}
-			b.Devices = append(b.Devices, segmentPath)
-			deviceID = uint16(len(b.Devices)) // Device 0 is the image itself.
-			b.deviceIDs[segmentPath] = deviceID
-		}
-		indexOffset := b.extendBody(chunkIndexSize)
-		littleEndian.PutUint16(b.Body[indexOffset+2:], deviceID)
-		littleEndian.PutUint32(b.Body[indexOffset+4:], uint32(offset/BlockSize))
-	}
-	return nid, nil
+	nid := uint64(l.addInode(fields, 0) / nidUnit)
+	l.files = append(l.files, chunkedFile{path: entry.Path, offset: l.extendBody(len(entry.Chunks) * chunkIndexSize), chunks: entry.Chunks})
+	return nid
 }

@@ -39,7 +39,7 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 	for index := range 80_000 {
 		children["flat"] = append(children["flat"], manifest.Entry{Path: fmt.Sprintf("flat/%05d%s", index, strings.Repeat("n", index%31)), Kind: manifest.File})
 	}
-	image, err := Build(children, func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true })
+	image, err := NewLayout(children).Build(func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true })
 	require.NoError(t, err)
 	require.Equal(t, 80_004, image.EntryCount)
 	data := slices.Concat(image.Header, image.Body)
@@ -71,7 +71,7 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 func TestChunkWithoutAlignedPositionIsRefused(t *testing.T) {
 	children := map[string][]manifest.Entry{"": {{Path: "file", Kind: manifest.File, Size: 1, Chunks: make([]chunk.Hash, 1)}}}
 	for offset, isFound := range map[int64]bool{0: false, 512: true, BlockSize << 32: true} {
-		_, err := Build(children, func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound })
+		_, err := NewLayout(children).Build(func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound })
 		require.ErrorContains(t, err, `"file" has no aligned position`)
 	}
 }

@@ -56,12 +56,12 @@ type layerFactory struct {
 	background      *background
 }
 
-// createLayer returns a layer with one reference. entries turns the layers below into the tree that has digest.
-func (f *layerFactory) createLayer(entries snapshot.Layer, digest manifest.Digest, locate erofs.Locator) (*layer, error) {
+// createLayer returns a layer with one reference. layout turns the layers below into the tree that has digest.
+func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest, locate erofs.Locator) (*layer, error) {
 	if f.usesLoopDevices {
 		locate = separateAdjacentChunks(locate)
 	}
-	image, err := erofs.Build(entries, locate)
+	image, err := layout.Build(locate)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/manifest"
 )
@@ -53,11 +54,24 @@ type workspaceLayers struct {
 	stack     []*layer
 	isMerging bool
 	isEvicted bool
+	// prepared, if set, is the layout of a base for the tree with preparedDigest.
+	prepared       *erofs.Layout
+	preparedDigest manifest.Digest
 }
 
 func newLayerCache(factory *layerFactory) *layerCache {
 	workspaces, _ := simplelru.NewLRU[id.Workspace, *workspaceLayers](maxCachedWorkspaces+1, nil) // The size is positive.
 	return &layerCache{layerFactory: factory, workspaces: workspaces}
+}
+
+// Prepare implements snapshot.Backend.
+func (b *Backend) Prepare(workspaceID id.Workspace, tree manifest.Tree) {
+	w := b.layers.lockWorkspace(workspaceID, tree.Len())
+	defer w.mutex.Unlock()
+	if len(w.stack) == 0 && w.prepared == nil {
+		entries, _ := snapshot.NewLayer(manifest.Tree{}, tree)
+		w.prepared, w.preparedDigest = erofs.NewLayout(entries), tree.Digest()
+	}
 }
 
 // acquireLayers returns the layers that show base, lowest first. The caller releases them.
@@ -72,12 +86,16 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 		}
 	}
 	depth, below := findTopTree(w.stack[:min(depth, maxLayerCount-1)], base)
-	entries, entryCount := snapshot.NewLayer(below, tree)
-	if depth > 0 && entryCount > tree.Len()/2+64 { // The stack holds too little of this generation.
-		depth = 0
-		entries, _ = snapshot.NewLayer(manifest.Tree{}, tree)
+	layout := w.prepared
+	if w.prepared = nil; layout == nil || depth > 0 || w.preparedDigest != tree.Digest() {
+		entries, entryCount := snapshot.NewLayer(below, tree)
+		if depth > 0 && entryCount > tree.Len()/2+64 { // The stack holds too little of this generation.
+			depth = 0
+			entries, _ = snapshot.NewLayer(manifest.Tree{}, tree)
+		}
+		layout = erofs.NewLayout(entries)
 	}
-	top, err := c.createLayer(entries, tree.Digest(), base.LocateChunkFile)
+	top, err := c.createLayer(layout, tree.Digest(), base.LocateChunkFile)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +138,7 @@ func findMergeStart(stack []*layer) int {
 func (c *layerCache) merge(w *workspaceLayers, layers []*layer, start int, base snapshot.Base) {
 	start, below := findTopTree(layers[:start], base)
 	entries, _ := snapshot.NewLayer(below, base.Tree())
-	merged, err := c.createLayer(entries, base.Tree().Digest(), base.LocateChunkFile)
+	merged, err := c.createLayer(erofs.NewLayout(entries), base.Tree().Digest(), base.LocateChunkFile)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isMerging = false

@@ -52,7 +52,7 @@ func (b *Backend) createMetadataOverlay(spec snapshot.Spec, directory int) (int,
 		return -1, err
 	}
 	entries, _ := snapshot.NewLayer(manifest.Tree{}, spec.Base.Tree())
-	image, err := b.layers.createLayer(entries, spec.Base.Tree().Digest(), func(chunk.Hash) (string, int64, bool) { return emptySegment, erofs.BlockSize, true })
+	image, err := b.layers.createLayer(erofs.NewLayout(entries), spec.Base.Tree().Digest(), func(chunk.Hash) (string, int64, bool) { return emptySegment, erofs.BlockSize, true })
 	if err != nil {
 		return -1, err
 	}

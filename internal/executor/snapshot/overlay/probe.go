@@ -30,10 +30,10 @@ func (b *Backend) probe() error {
 	if err := os.WriteFile(segment, content, 0o600); err != nil {
 		return err
 	}
-	image, err := b.layers.createLayer(snapshot.Layer{
+	image, err := b.layers.createLayer(erofs.NewLayout(snapshot.Layer{
 		"":    {{Path: "old", Kind: manifest.Directory, Mode: 0o700}},
 		"old": {{Path: "old/file", Kind: manifest.File, Mode: 0o600, Size: erofs.BlockSize, Chunks: chunk.Split(content)}},
-	}, manifest.Digest{}, func(chunk.Hash) (string, int64, bool) { return segment, 0, true })
+	}), manifest.Digest{}, func(chunk.Hash) (string, int64, bool) { return segment, 0, true })
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/manifest"
 )
 
 // Name is the name of this backend.
@@ -204,6 +205,9 @@ func (b *Backend) Discard(mountID id.Mount, _ string) error {
 	}
 	return (&mount{backend: b, id: mountID, target: target, root: -1, record: stored}).remove()
 }
+
+// Prepare implements snapshot.Backend. A copy has nothing to prepare.
+func (*Backend) Prepare(id.Workspace, manifest.Tree) {}
 
 // RetireSegment implements snapshot.Backend. Copies do not depend on segments.
 func (b *Backend) RetireSegment(string) {}
