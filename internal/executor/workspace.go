@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/session"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/id"
@@ -67,15 +68,13 @@ func (s *service) Tag(ctx context.Context, request *pb.TagRequest) (*pb.Generati
 
 // Delete is refused while a pin exists. Unmounts release their pins in the background, so a refusal is checked again for a short time.
 func (s *service) Delete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
-	for attempt := 1; ; attempt++ {
+	for delay := session.MaxCloseDelay / 8; ; delay *= 2 {
 		result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_DeleteWorkspace{DeleteWorkspace: &pb.DeleteWorkspace{Workspace: request.GetWorkspace()}}})
-		if !apierror.HasCode(err, apierror.Busy) || attempt == maxDeleteAttempts || s.session.WaitForCloses(ctx) != nil {
+		if !apierror.HasCode(err, apierror.Busy) || delay > session.MaxCloseDelay || s.session.WaitForCloses(ctx, delay) != nil {
 			return result.GetWorkspace(), err
 		}
 	}
 }
-
-const maxDeleteAttempts = 4
 
 func (s *service) Undelete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
 	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_UndeleteWorkspace{UndeleteWorkspace: &pb.UndeleteWorkspace{Workspace: request.GetWorkspace()}}})
@@ -146,7 +145,7 @@ func (s *service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffRe
 }
 
 func (s *service) Collect(ctx context.Context, request *pb.CollectRequest) (*pb.CollectResponse, error) {
-	if err := s.session.WaitForCloses(ctx); err != nil {
+	if err := s.session.WaitForCloses(ctx, session.MaxCloseDelay); err != nil {
 		return nil, writeback.MarkUnapplied(err)
 	}
 	return storageclient.CallLeader(ctx, s.storage, func(ctx context.Context, api storageAPI) (*pb.CollectResponse, error) {

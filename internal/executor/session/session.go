@@ -19,8 +19,11 @@ const (
 	renewalsPerLease   = 4
 	retryInterval      = time.Second
 	submitTimeout      = 10 * time.Second
-	// closeDelay collects the mounts that one log entry closes.
-	closeDelay = 20 * time.Millisecond
+	// closeDelay collects the mounts that one log entry closes, and a busy executor sends one entry each closeInterval.
+	closeDelay    = 20 * time.Millisecond
+	closeInterval = 200 * time.Millisecond
+	// MaxCloseDelay is the time within which a connected executor releases the pin of an ended mount.
+	MaxCloseDelay = closeInterval + 3*closeDelay
 	// maxQueuedCloses bounds the queue. The next renewal releases the pins that did not fit.
 	maxQueuedCloses = 1024
 )
@@ -153,6 +156,7 @@ func (s *Session) sendCloses(ctx context.Context) bool {
 	case <-ctx.Done():
 		return false
 	case mountID := <-s.closes:
+		nextTime := time.Now().Add(closeInterval)
 		time.Sleep(closeDelay)
 		batch := &pb.CloseMounts{MountIds: [][]byte{mountID.Bytes()}}
 		for range min(len(s.closes), maxQueuedCloses-1) {
@@ -161,13 +165,17 @@ func (s *Session) sendCloses(ctx context.Context) bool {
 		if _, err := s.submit(ctx, &pb.Command{Operation: &pb.Command_CloseMounts{CloseMounts: batch}}); err != nil {
 			s.RenewSoon()
 		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Until(nextTime)):
+		}
 		return true
 	}
 }
 
-// WaitForCloses gives other executors the time to send their queued closes, and releases every pin that this one no longer holds.
-func (s *Session) WaitForCloses(ctx context.Context) error {
-	time.Sleep(2 * closeDelay)
+// WaitForCloses gives other executors delay to send their queued closes, and releases every pin that this one no longer holds.
+func (s *Session) WaitForCloses(ctx context.Context, delay time.Duration) error {
+	time.Sleep(delay)
 	_, err := s.renew(ctx)
 	return err
 }

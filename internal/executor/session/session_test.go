@@ -68,6 +68,27 @@ func TestRenewalsListHeldIDsAndClosesAreBatched(t *testing.T) {
 	})
 }
 
+func TestSteadyClosesShareLogEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storage := &fakeStorage{}
+		s := New(storage, func() error { return nil })
+		go s.Run(t.Context())
+		for range 100 {
+			s.CloseMount(id.New[id.Mount]())
+			time.Sleep(closeInterval / 5)
+		}
+		time.Sleep(MaxCloseDelay - closeInterval/5)
+		var entryCount, mountCount int
+		for _, command := range storage.listCommands() {
+			if closing := command.GetCloseMounts(); closing != nil {
+				entryCount, mountCount = entryCount+1, mountCount+len(closing.GetMountIds())
+			}
+		}
+		require.Equal(t, 100, mountCount)
+		require.LessOrEqual(t, entryCount, 21)
+	})
+}
+
 func TestNothingIsAcknowledgedBeforeTheStateIsDurable(t *testing.T) {
 	storage, failure := &fakeStorage{}, errors.New("sync failed")
 	_, err := New(storage, func() error { return failure }).renew(t.Context())
