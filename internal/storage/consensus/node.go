@@ -76,7 +76,7 @@ type Config struct {
 	Client *http.Client
 	// CacheBytes bounds the state's block cache. The default is 384 MiB.
 	CacheBytes int64
-	// CheckpointBytes is the amount of log between flushes of the state. The default is 32 MiB.
+	// CheckpointBytes is the mean amount of log between flushes of the state. The default is 32 MiB.
 	CheckpointBytes int
 
 	fs         vfs.FS
@@ -155,6 +155,7 @@ func Open(config Config) (_ *Node, err error) {
 		writes: newQueue[*replica.Write](), committed: newQueue[*raftpb.Entry](),
 		downloads: newQueue[*pb.Member](), flushes: newQueue[uint64](), downloadWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
+	n.unflushedBytes = n.drawCheckpointOffset()
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	n.store, err = store.Open(store.Options{FS: config.fs, Directory: config.DataDirectory, CacheBytes: config.CacheBytes, OnFailure: n.stop})
 	if err != nil {

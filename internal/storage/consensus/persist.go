@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -95,10 +96,15 @@ func (n *Node) applyBatch(entries []*raftpb.Entry) (*pb.AppliedState, error) {
 		n.unflushedBytes += max(len(entry.GetData()), minEntryBytes)
 	}
 	if n.unflushedBytes >= n.config.CheckpointBytes {
-		n.unflushedBytes = 0
+		n.unflushedBytes = n.drawCheckpointOffset()
 		n.flushes.push(applied.GetPosition().GetIndex())
 	}
 	return applied, nil
+}
+
+// drawCheckpointOffset varies the distance between checkpoints by a quarter, so that members do not flush at the same index.
+func (n *Node) drawCheckpointOffset() int {
+	return rand.IntN(n.config.CheckpointBytes/2+1) - n.config.CheckpointBytes/4
 }
 
 func (n *Node) publishApplied(applied *pb.AppliedState) {

@@ -82,7 +82,8 @@ func isDamage(err error) bool {
 
 func (s *Store) openDatabases(options Options) (err error) {
 	logOptions := s.newPebbleOptions(options)
-	logOptions.MemTableSize = 32 << 20
+	// All members flush the same entries at the same time, so a large memtable stalls a whole quorum's fsyncs.
+	logOptions.MemTableSize, logOptions.MemTableStopWritesThreshold = 4<<20, 32
 	logOptions.CacheSize = 8 << 20
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if s.log, err = pebble.Open(s.fs.PathJoin(s.directory, "log"), logOptions); err != nil {
