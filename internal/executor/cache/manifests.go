@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"maps"
+	"runtime"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -135,37 +136,57 @@ func (w *Workspace) getLiveTrees() map[manifest.Generation]manifest.Tree {
 	return live
 }
 
+// manifestPage is a decoded record of the manifest log.
+type manifestPage struct {
+	generation, parentGeneration manifest.Generation
+	changes                      []manifest.Entry
+	// digest is empty unless this is a manifest's last page.
+	digest []byte
+	err    error
+}
+
+func decodeManifestPage(payload []byte) manifestPage {
+	var record pb.CacheManifestRecord
+	page := manifestPage{err: proto.Unmarshal(payload, &record)}
+	page.generation, page.parentGeneration = manifest.Generation(record.GetGeneration()), manifest.Generation(record.GetParentGeneration())
+	page.changes, page.digest = make([]manifest.Entry, len(record.GetEntries())), record.GetDigest()
+	for index := 0; index < len(page.changes) && page.err == nil; index++ {
+		page.changes[index], page.err = manifest.FromProto(record.GetEntries()[index])
+	}
+	return page
+}
+
 // loadManifests replays the manifest log. It skips a manifest whose parent is missing or whose digest is wrong.
 func (w *Workspace) loadManifests() {
+	// A mount waits for this after the workspace was unloaded, so pages are decoded in parallel and applied in order.
+	pages := make(chan chan manifestPage, runtime.GOMAXPROCS(0))
+	go func() {
+		defer close(pages)
+		w.manifestLog.replay(func(payload []byte) error {
+			decoded, payload := make(chan manifestPage, 1), bytes.Clone(payload)
+			pages <- decoded
+			go func() { decoded <- decodeManifestPage(payload) }()
+			return nil
+		})
+	}()
 	var tree manifest.Tree
-	var changes []manifest.Entry
-	isFirstPage := true
-	w.manifestLog.replay(func(payload []byte) error {
-		var record pb.CacheManifestRecord
-		if err := proto.Unmarshal(payload, &record); err != nil {
-			return err
+	isFirstPage, isMalformed := true, false
+	for decoded := range pages {
+		page := <-decoded
+		if isMalformed = isMalformed || page.err != nil; isMalformed {
+			continue
 		}
-		changes = changes[:0]
-		for _, message := range record.GetEntries() {
-			entry, err := manifest.FromProto(message)
-			if err != nil {
-				return err
-			}
-			changes = append(changes, entry)
-		}
-		generation, parent := manifest.Generation(record.GetGeneration()), manifest.Generation(record.GetParentGeneration())
 		if isFirstPage {
-			tree = w.trees[parent]
+			tree = w.trees[page.parentGeneration]
 		}
-		tree, isFirstPage = tree.Apply(changes), len(record.GetDigest()) > 0
-		if digest := tree.Digest(); generation != 0 && bytes.Equal(digest[:], record.GetDigest()) {
-			w.trees[generation], w.latest = tree, max(w.latest, generation)
+		tree, isFirstPage = tree.Apply(page.changes), len(page.digest) > 0
+		if digest := tree.Digest(); page.generation != 0 && bytes.Equal(digest[:], page.digest) {
+			w.trees[page.generation], w.latest = tree, max(w.latest, page.generation)
 		}
-		if parent != 0 {
-			w.changeWeight.Add(int64(len(changes)) + 1)
+		if page.parentGeneration != 0 {
+			w.changeWeight.Add(int64(len(page.changes)) + 1)
 		}
-		return nil
-	})
+	}
 	// Pages without a last one would be joined to the next manifest that is appended.
-	w.manifestLog.stale = w.manifestLog.stale || !isFirstPage
+	w.manifestLog.stale = w.manifestLog.stale || !isFirstPage || isMalformed
 }
