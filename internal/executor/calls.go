@@ -22,6 +22,8 @@ const (
 	// maxConcurrentCalls is above the 1,500 writers of one workspace, which may all wait for their turn here.
 	maxConcurrentCalls    = 4096
 	maxConcurrentCaptures = 32
+	// maxConcurrentMountChanges bounds the mounts, and separately the unmounts, that can each block a thread in the kernel.
+	maxConcurrentMountChanges = 64
 	// A call ends this long before the caller's deadline, at most, so that the caller receives the verdict:
 	// only the executor knows whether a request can still be applied.
 	maxDeadlineMargin     = 250 * time.Millisecond

@@ -79,9 +79,10 @@ type service struct {
 	// workspaceIDs only suggests which cached manifest to catch up from. Storage says what a name means.
 	workspaceIDs *lru.Cache[string, id.Workspace]
 
-	mounts            *mountTable
-	calls             *callTable
-	captures, exports *semaphore.Weighted
+	mounts               *mountTable
+	calls                *callTable
+	captures, exports    *semaphore.Weighted
+	mounting, unmounting *semaphore.Weighted
 }
 
 // Run serves until ctx ends. Mounts stay in place, and the next Run on the same data directory recovers them.
@@ -96,6 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	s := &service{
 		name: self.Name, mounts: newMountTable(), calls: newCallTable(),
 		captures: semaphore.NewWeighted(maxConcurrentCaptures), exports: semaphore.NewWeighted(maxConcurrentExports),
+		mounting: semaphore.NewWeighted(maxConcurrentMountChanges), unmounting: semaphore.NewWeighted(maxConcurrentMountChanges),
 	}
 	if s.workspaceIDs, err = lru.New[string, id.Workspace](maxWorkspaceHints); err != nil {
 		return err

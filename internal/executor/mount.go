@@ -180,9 +180,14 @@ func (s *service) newSpec(i *instance) snapshot.Spec {
 // publishInstance mounts a new instance while its record is synced. After a crash, recovery removes
 // a record without a snapshot and a snapshot without a record: no client has seen either.
 func (s *service) publishInstance(ctx context.Context, next *instance) (err error) {
+	if s.mounting.Acquire(ctx, 1) != nil {
+		s.closeInstance(next)
+		return apierror.New(apierror.Busy, "the call ended while the executor was creating its limit of %d mounts", maxConcurrentMountChanges)
+	}
 	stored := make(chan error, 1)
 	go func() { stored <- s.store.Add(next.id, next.record) }()
 	next.snapshot, err = s.backend.Mount(ctx, s.newSpec(next))
+	s.mounting.Release(1)
 	if storeErr := <-stored; err == nil {
 		if err = cmp.Or(storeErr, next.checkCopiedBytes()); err != nil {
 			err = errors.Join(err, next.snapshot.Unmount(context.WithoutCancel(ctx), nil))
@@ -219,6 +224,9 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	} else if err != nil && !request.GetDiscard() {
 		return nil, err
 	}
+	if s.unmounting.Acquire(ctx, 1) != nil {
+		return nil, apierror.New(apierror.Busy, "the call ended while the executor was removing its limit of %d mounts", maxConcurrentMountChanges)
+	}
 	switch {
 	case m.snapshot == nil:
 		err = s.discardUnrecovered(m)
@@ -227,7 +235,7 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	default:
 		err = m.snapshot.Unmount(ctx, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
 	}
-	if err != nil {
+	if s.unmounting.Release(1); err != nil {
 		return nil, err
 	}
 	s.removeMount(m)
