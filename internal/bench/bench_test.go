@@ -106,3 +106,32 @@ func TestRecordsMustFitTogether(t *testing.T) {
 	_, err = ReadRecord(path)
 	require.ErrorContains(t, err, "has version 2")
 }
+
+// FuzzRecord takes a record through everything that 'bench report' computes from it.
+func FuzzRecord(f *testing.F) {
+	fixture, err := os.ReadFile("testdata/record-v1.json")
+	require.NoError(f, err)
+	f.Add(fixture)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		record, err := decodeRecord(data)
+		if err != nil {
+			return
+		}
+		traffic := record.Traffic
+		isLarge := traffic.WorkspaceCount > 100 || traffic.MeanWorkspaceBytes > 1e6 || traffic.RunsPerSecond*(traffic.Warmup+traffic.Duration).Seconds() > 1000
+		if isLarge && traffic.Validate() == nil {
+			t.Skip("a large trace is valid, and slow to build")
+		}
+		runs, err := joinRecords([]*Record{record})
+		if err != nil {
+			return
+		}
+		for index, steps := range groupSteps(traffic, runs) {
+			if len(steps) > 0 {
+				(&checker{spec: traffic.getWorkspaceSpec(index), steps: steps}).checkSteps(1, 0)
+			}
+		}
+		_, err = json.Marshal(newReport([]*Record{record}, runs, nil))
+		require.NoError(t, err)
+	})
+}

@@ -24,14 +24,20 @@ type step struct {
 	message string
 }
 
-// checkRuns returns the wrong answers in runs and in the cluster's final state. An error means that it could not check.
-func checkRuns(ctx context.Context, traffic Traffic, target Target, runs []playedRun) ([]string, error) {
+// groupSteps returns the steps of each workspace.
+func groupSteps(traffic Traffic, runs []playedRun) [][]step {
 	steps := make([][]step, traffic.WorkspaceCount)
 	for _, run := range runs {
 		for index, execution := range run.Executions {
 			steps[run.workspace] = append(steps[run.workspace], step{run, execution, getCommitMessage(run.index, index)})
 		}
 	}
+	return steps
+}
+
+// checkRuns returns the wrong answers in runs and in the cluster's final state. An error means that it could not check.
+func checkRuns(ctx context.Context, traffic Traffic, target Target, runs []playedRun) ([]string, error) {
+	steps := groupSteps(traffic, runs)
 	violations := make([][]string, len(steps))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(setupConcurrency)

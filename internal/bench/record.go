@@ -71,12 +71,20 @@ func ReadRecord(path string) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	var record Record
-	if err := json.Unmarshal(data, &record); err != nil {
+	record, err := decodeRecord(data)
+	if err != nil {
 		return nil, fmt.Errorf("record %q: %w", path, err)
 	}
+	return record, nil
+}
+
+func decodeRecord(data []byte) (*Record, error) {
+	var record Record
+	if err := json.Unmarshal(data, &record); err != nil {
+		return nil, err
+	}
 	if record.Version != recordVersion {
-		return nil, fmt.Errorf("record %q has version %d, and this build reads version %d", path, record.Version, recordVersion)
+		return nil, fmt.Errorf("it has version %d, and this build reads version %d", record.Version, recordVersion)
 	}
 	return &record, nil
 }

@@ -163,7 +163,9 @@ func (r *Report) summarizeLatencies(runs []playedRun) {
 }
 
 func (r *Report) buildSeries(records []*Record, runs []playedRun) {
-	count, length := r.Traffic.getIntervals()
+	// The build that played the trace chose the number of intervals.
+	count := max(len(records[0].Samples), 1)
+	length := r.Traffic.Duration / time.Duration(count)
 	var total Sample
 	for index := range count {
 		end := r.Traffic.Warmup + time.Duration(index+1)*length

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	maxIntervalCount  = 20
+	maxIntervalCount  = 30
 	scrapeConcurrency = 16
 	scrapeTimeout     = 2 * time.Second
 )
@@ -34,17 +34,12 @@ func (s *Sample) addSample(other Sample) {
 	s.PeerFetchBytes += other.PeerFetchBytes
 }
 
-// getIntervals divides the measured period for the time series.
-func (t Traffic) getIntervals() (count int, length time.Duration) {
-	count = int(min(max(t.Duration/time.Second, 1), maxIntervalCount))
-	return count, max(t.Duration/time.Duration(count), 1)
-}
-
 // sampleNodes returns one Sample per interval. A node that does not answer is left out of that one.
 func sampleNodes(ctx context.Context, traffic Traffic, target Target, start time.Time) []Sample {
 	urls := slices.Concat(target.StorageMetricsURLs, target.ExecutorMetricsURLs)
 	previous := make([]scrape.Metrics, len(urls))
-	count, length := traffic.getIntervals()
+	count := min(max(traffic.Duration/time.Second, 1), maxIntervalCount)
+	length := traffic.Duration / count
 	samples := make([]Sample, count+1)
 	for sampleIndex := range samples {
 		if sleepUntil(ctx, start.Add(traffic.Warmup+time.Duration(sampleIndex)*length)) != nil {

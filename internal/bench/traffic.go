@@ -41,6 +41,8 @@ const (
 	minWriteShare, maxWriteShare = 1.0 / 500, 50.0 / 500
 	maxLightBytes                = 1_000_000
 	maxRunCount                  = 20_000_000
+	maxWorkspaceCount            = 10_000_000
+	maxMeanWorkspaceBytes        = 1_000_000_000_000
 )
 
 // Traffic determines a trace.
@@ -61,11 +63,13 @@ type Traffic struct {
 
 // Validate checks that the trace can be built.
 func (t Traffic) Validate() error {
-	switch runCount := t.RunsPerSecond * (t.Warmup + t.Duration).Seconds(); {
+	switch runCount := t.RunsPerSecond * (t.Warmup.Seconds() + t.Duration.Seconds()); {
 	case t.WorkspaceCount < 1 || t.MeanWorkspaceBytes < 1 || !(t.RunsPerSecond > 0) || t.Duration <= 0:
 		return fmt.Errorf("workspace count %d, mean size %d, rate %g and duration %v must be positive", t.WorkspaceCount, t.MeanWorkspaceBytes, t.RunsPerSecond, t.Duration)
 	case t.Warmup < 0 || t.MeanRunTime < 0:
 		return fmt.Errorf("warmup %v and run time %v must not be negative", t.Warmup, t.MeanRunTime)
+	case t.WorkspaceCount > maxWorkspaceCount || t.MeanWorkspaceBytes > maxMeanWorkspaceBytes:
+		return fmt.Errorf("workspace count %d and mean size %d must be at most %d and %d", t.WorkspaceCount, t.MeanWorkspaceBytes, maxWorkspaceCount, int64(maxMeanWorkspaceBytes))
 	case runCount > maxRunCount:
 		return fmt.Errorf("trace would have %.0f runs, and the limit is %d", runCount, maxRunCount)
 	case t.Placement != PlaceRandom && t.Placement != PlaceLocate:
