@@ -5,7 +5,6 @@ import (
 	"math"
 	"unsafe"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,6 +15,11 @@ const (
 	getNextNamespace     = 0x8010b70b
 	getPreviousNamespace = 0x8010b70c
 )
+
+// Each call waits for the lock of all namespaces, but allocates a buffer as large as the caller's.
+const minListedCount, maxListedCount = 256, 16384
+
+const mountRequestSize = uint32(unsafe.Sizeof(mountRequest{}))
 
 type mountRequest struct {
 	size, _                         uint32
@@ -33,24 +37,16 @@ type mountStatus struct {
 	_            [61]uint64
 }
 
-// mountDevices caches the device of each unique mount ID, which is never reused.
-var mountDevices, _ = lru.New[uint64, device](1 << 15)
-
-// isOnlyMount reports whether it could establish that no namespace has another mount of the file system
-// whose first mount descriptor is open on. Unlike /proc, it costs little per mount and nothing per process.
-func isOnlyMount(descriptor int) bool {
-	var stat unix.Statx_t
-	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID_UNIQUE, &stat)
-	if err != nil || stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
-		return false
-	}
+// countMounts returns the number of mounts of each device, in all namespaces.
+func countMounts(cache *deviceCache) (map[device]int, error) {
 	namespaceIDs, err := listNamespaceIDs()
+	counts := map[device]int{}
 	for _, namespaceID := range namespaceIDs {
-		if mayHaveLaterMount(namespaceID, stat.Mnt_id, device{int(stat.Dev_major), int(stat.Dev_minor)}) {
-			return false
+		if err == nil {
+			err = addMounts(counts, cache, namespaceID)
 		}
 	}
-	return err == nil
+	return counts, err
 }
 
 func listNamespaceIDs() ([]uint64, error) {
@@ -75,35 +71,41 @@ func listNamespaceIDs() ([]uint64, error) {
 	return namespaceIDs, nil
 }
 
-// mayHaveLaterMount examines the mounts that were created after the one with the ID after, as any copy of it was.
-func mayHaveLaterMount(namespaceID, after uint64, expected device) bool {
-	var mountIDs [1024]uint64
-	for {
-		request := mountRequest{size: uint32(unsafe.Sizeof(mountRequest{})), mountID: listmountRoot, parameter: after, namespaceID: namespaceID}
-		count, _, errno := unix.Syscall6(unix.SYS_LISTMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&mountIDs)), uintptr(len(mountIDs)), 0, 0, 0)
-		if errno != 0 {
-			return !errors.Is(errno, unix.ENOENT) // ENOENT means that the namespace or mount has just ended.
+func addMounts(counts map[device]int, cache *deviceCache, namespaceID uint64) error {
+	var mountID uint64
+	for capacity := minListedCount; ; capacity = min(8*capacity, maxListedCount) {
+		mountIDs := make([]uint64, capacity)
+		request := mountRequest{size: mountRequestSize, mountID: listmountRoot, parameter: mountID, namespaceID: namespaceID}
+		count, _, errno := unix.Syscall6(unix.SYS_LISTMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&mountIDs[0])), uintptr(capacity), 0, 0, 0)
+		if errors.Is(errno, unix.ENOENT) {
+			return nil // The namespace has just ended.
+		} else if errno != 0 {
+			return errno
 		}
-		for _, after = range mountIDs[:count] {
-			actual, ok := mountDevices.Peek(after)
-			if !ok {
-				var status mountStatus
-				request.mountID, request.parameter = after, statmountSuperblock
-				_, _, errno := unix.Syscall6(unix.SYS_STATMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&status)), unsafe.Sizeof(status), 0, 0, 0)
-				if errors.Is(errno, unix.ENOENT) {
-					continue
-				} else if errno != 0 {
-					return true
-				}
-				actual = device{int(status.major), int(status.minor)}
-				mountDevices.Add(after, actual)
-			}
-			if actual == expected {
-				return true
+		for _, mountID = range mountIDs[:count] {
+			mountDevice, err := getDevice(cache, namespaceID, mountID)
+			if err == nil {
+				counts[mountDevice]++
+			} else if !errors.Is(err, unix.ENOENT) { // ENOENT means that the mount has just ended.
+				return err
 			}
 		}
-		if int(count) < len(mountIDs) {
-			return false
+		if int(count) < capacity {
+			return nil
 		}
 	}
+}
+
+func getDevice(cache *deviceCache, namespaceID, mountID uint64) (device, error) {
+	if cached, ok := cache.get(mountID); ok {
+		return cached, nil
+	}
+	var status mountStatus
+	request := mountRequest{size: mountRequestSize, mountID: mountID, parameter: statmountSuperblock, namespaceID: namespaceID}
+	if _, _, errno := unix.Syscall6(unix.SYS_STATMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&status)), unsafe.Sizeof(status), 0, 0, 0); errno != 0 {
+		return device{}, errno
+	}
+	mountDevice := device{int(status.major), int(status.minor)}
+	cache.add(mountID, mountDevice)
+	return mountDevice, nil
 }

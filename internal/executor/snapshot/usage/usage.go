@@ -39,7 +39,7 @@ func Check(descriptor int, path string) error {
 	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat); err != nil {
 		return os.NewSyscallError("statx", err)
 	}
-	if stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && isOnlyMount(descriptor) {
+	if stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && getScanState().isOnlyMount(device{int(stat.Dev_major), int(stat.Dev_minor)}) {
 		return nil
 	}
 	own := &request{mountID: int(stat.Mnt_id), path: path}
