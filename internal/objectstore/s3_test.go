@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,4 +62,46 @@ func TestOnlyTransientFailuresAreRetryable(t *testing.T) {
 	}
 	_, err := Open("s3:///prefix")
 	require.True(t, apierror.HasCode(err, apierror.InvalidArgument), err)
+}
+
+func TestRegionIsLearnedOnce(t *testing.T) {
+	var requests []string
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requests = append(requests, request.Method+" "+request.URL.Path)
+		if !strings.Contains(request.Header.Get("Authorization"), "/eu-test-1/s3/") {
+			writer.Header().Set("X-Amz-Bucket-Region", "eu-test-1")
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	for name, value := range map[string]string{"ENDPOINT_URL": server.URL, "REGION": "", "ACCESS_KEY_ID": "access", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	store, err := Open("s3://bucket/prefix")
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), "packs/first", []byte("data")))
+	require.NoError(t, store.Delete(t.Context(), "packs/first"))
+	require.Equal(t, []string{"HEAD /bucket", "PUT /bucket/prefix/packs/first", "DELETE /bucket/prefix/packs/first"}, requests)
+}
+
+func TestListFollowsPagesAndRefusesAPartialListing(t *testing.T) {
+	token := "<NextContinuationToken>next</NextContinuationToken>"
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.FormValue("continuation-token") == "" {
+			fmt.Fprintf(writer, "<ListBucketResult><IsTruncated>true</IsTruncated>%s<Contents><Key>packs/a</Key></Contents></ListBucketResult>", token)
+		} else {
+			fmt.Fprint(writer, "<ListBucketResult><Contents><Key>packs/b</Key></Contents></ListBucketResult>")
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ENDPOINT_URL", server.URL)
+	t.Setenv("AWS_REGION", "test")
+	store, err := Open("s3://bucket")
+	require.NoError(t, err)
+	names, err := store.List(t.Context(), "packs")
+	require.NoError(t, err)
+	require.Equal(t, []string{"packs/a", "packs/b"}, names)
+	token = ""
+	_, err = store.List(t.Context(), "packs")
+	require.ErrorContains(t, err, "truncated")
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/maypok86/otter/v2"
+	"github.com/jellydator/ttlcache/v3"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
@@ -34,12 +34,20 @@ func (s *Store) LoadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, er
 	if err != nil {
 		return nil, err
 	}
-	return s.indexes.Get(ctx, layout.PackID, otter.LoaderFunc[id.Pack, *pack.Index](func(ctx context.Context, _ id.Pack) (*pack.Index, error) {
+	if item := s.indexes.Get(layout.PackID); item != nil {
+		return item.Value(), nil
+	}
+	index, err, _ := s.indexLoads.Do(string(layout.PackID[:]), func() (any, error) {
 		// Concurrent callers share the load, so it must outlive the first one.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), indexLoadTimeout)
 		defer cancel()
-		return s.config.Client.ReadIndex(ctx, record)
-	}))
+		index, err := s.config.Client.ReadIndex(ctx, record)
+		if err == nil {
+			s.indexes.Set(layout.PackID, index, ttlcache.NoTTL)
+		}
+		return index, err
+	})
+	return index.(*pack.Index), err
 }
 
 // chunkSearch looks for chunks in one source after another.

@@ -15,9 +15,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/maypok86/otter/v2"
+	"github.com/jellydator/ttlcache/v3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/id"
@@ -94,11 +95,12 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config    Config
-	shards    *shardDirectory
-	indexes   *otter.Cache[id.Pack, *pack.Index]
-	admission admission
-	peers     peerMonitor
+	config     Config
+	shards     *shardDirectory
+	indexes    *ttlcache.Cache[id.Pack, *pack.Index]
+	indexLoads singleflight.Group
+	admission  admission
+	peers      peerMonitor
 
 	hold       sweepHold
 	isRepaired atomic.Bool
@@ -120,10 +122,9 @@ func Open(config Config) (*Store, error) {
 	config.ScrubRate, config.FS = cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.FS, vfs.Default)
 	store := &Store{
 		config: config, admission: newAdmission(), peers: peerMonitor{states: map[uint64]peerState{}},
-		indexes: otter.Must(&otter.Options[id.Pack, *pack.Index]{
-			MaximumWeight: indexCacheBytes,
-			Weigher:       func(_ id.Pack, index *pack.Index) uint32 { return uint32(index.GetMemorySize()) + 256 },
-		}),
+		indexes: ttlcache.New(ttlcache.WithMaxCost(indexCacheBytes, func(item ttlcache.CostItem[id.Pack, *pack.Index]) uint64 {
+			return uint64(item.Value.GetMemorySize()) + 256
+		})),
 		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
 		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
 		pacer: newBackgroundPacer(cmp.Or(config.ReencodeRate, DefaultReencodeRate)),
