@@ -31,7 +31,11 @@ type app struct {
 func Main() int {
 	runner.RunHelper()
 	a := &app{}
-	command, err := a.newRootCommand().ExecuteContextC(newSignalContext())
+	// Installing signal handlers starts three threads, which takes as long as building the commands.
+	signalContext := make(chan context.Context)
+	go func() { signalContext <- newSignalContext() }()
+	root := a.newRootCommand()
+	command, err := root.ExecuteContextC(<-signalContext)
 	if err == nil {
 		return 0
 	}

@@ -24,12 +24,10 @@ const (
 	maxCatchUpInlineBytes = 1 << 20
 )
 
-var operationField = (&pb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("operation")
-
 // Propose returns OutcomeUnknown if the command may be in the log. Any other error means that this call did not propose it.
 func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
 	command, sender := request.GetCommand(), transport.GetPeer(ctx)
-	operation := command.ProtoReflect().WhichOneof(operationField)
+	operation := command.ProtoReflect().WhichOneof(command.ProtoReflect().Descriptor().Oneofs().ByName("operation"))
 	switch {
 	case operation == nil:
 		return nil, apierror.New(apierror.InvalidArgument, "the command has no operation that this version of snapws knows")
