@@ -78,7 +78,12 @@ func (f *fakeExecutor) Unmount(_ context.Context, request *pb.UnmountRequest) (*
 func startExecutor(t *testing.T, executor *fakeExecutor) (*Client, *http.Server) {
 	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
 	require.NoError(t, os.Mkdir(directory, 0o700))
-	path, release, err := socketpath.Shorten(filepath.Join(directory, "socket"))
+	socketPath := filepath.Join(directory, "socket")
+	return New(socketPath), serveExecutor(t, executor, socketPath)
+}
+
+func serveExecutor(t *testing.T, executor *fakeExecutor, socketPath string) *http.Server {
+	path, release, err := socketpath.Shorten(socketPath)
 	require.NoError(t, err)
 	t.Cleanup(release)
 	listener, err := net.Listen("unix", path)
@@ -87,7 +92,7 @@ func startExecutor(t *testing.T, executor *fakeExecutor) (*Client, *http.Server)
 	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
-	return New(filepath.Join(directory, "socket")), server
+	return server
 }
 
 func TestLostReplyIsOutcomeUnknownOnlyForSentMutation(t *testing.T) {
@@ -173,4 +178,38 @@ func TestRunKeepsExactlyTheNewestUnsavedWork(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCallsReuseAConnectionAndOutliveIt(t *testing.T) {
+	var addresses []net.Addr
+	executor := &fakeExecutor{onList: func(ctx context.Context) error {
+		addresses = append(addresses, ctx.Value(http.LocalAddrContextKey).(net.Addr))
+		return nil
+	}}
+	client, server := startExecutor(t, executor)
+	for range 2 {
+		_, err := client.ListMounts(t.Context())
+		require.NoError(t, err)
+	}
+	require.Same(t, addresses[0], addresses[1])
+
+	require.NoError(t, server.Close())
+	serveExecutor(t, executor, client.transport.socketPath)
+	_, err := client.ListMounts(t.Context())
+	require.NoError(t, err)
+	require.NotSame(t, addresses[0], addresses[2])
+}
+
+func TestCancellationReachesTheExecutor(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	isEnded := make(chan struct{})
+	client, _ := startExecutor(t, &fakeExecutor{onList: func(ctx context.Context) error {
+		defer close(isEnded)
+		cancel()
+		<-ctx.Done()
+		return nil
+	}})
+	_, err := client.ListMounts(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+	<-isEnded
 }
