@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -36,6 +39,9 @@ func (l rateLimitedListener) Accept() (net.Conn, error) {
 	return l.Listener.Accept()
 }
 
+// maxCoalescedBodyBytes is the size of net/http's write buffer.
+const maxCoalescedBodyBytes = 4 << 10
+
 type requestContextKey struct{}
 
 // requestContextSender passes a request's context to the dial function, whose own context outlives the request.
@@ -44,7 +50,17 @@ type requestContextSender struct{ *http.Transport }
 func (s requestContextSender) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	return s.Transport.RoundTrip(request.WithContext(context.WithValue(request.Context(), requestContextKey{}, ctx)))
+	request = request.WithContext(context.WithValue(request.Context(), requestContextKey{}, ctx))
+	// net/http sends the header in a packet of its own unless it recognizes the body as one in memory.
+	if request.GetBody != nil && request.ContentLength > 0 && request.ContentLength <= maxCoalescedBodyBytes {
+		data := make([]byte, request.ContentLength)
+		_, err := io.ReadFull(request.Body, data)
+		if err = errors.Join(err, request.Body.Close()); err != nil {
+			return nil, err
+		}
+		request.Body = io.NopCloser(bytes.NewReader(data))
+	}
+	return s.Transport.RoundTrip(request)
 }
 
 type pendingDial struct {
