@@ -94,7 +94,7 @@ type Update struct {
 // Open opens or creates the store, and locks directory against other processes.
 func Open(filesystem vfs.FS, directory string) (*Store, error) {
 	waiting := vfs.OnDiskFull(pebblefs.OrderMarkers(filesystem), func() { waitForSpace(filesystem, directory) })
-	database, err := pebble.Open(directory, &pebble.Options{FS: waiting, Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
+	database, err := pebble.Open(directory, &pebble.Options{FS: pebblefs.PrefillLogs(waiting), Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
 	if err != nil {
 		return nil, fmt.Errorf("open the mount store %q: %w", directory, err)
 	}
@@ -295,7 +295,9 @@ func (s *Store) write(durability Durability, fill func(*pebble.Batch) error) err
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if durability == Synced {
-		s.syncedCount = max(s.syncedCount, coveredCount)
+		if s.syncedCount = max(s.syncedCount, coveredCount); s.syncedCount == s.deferredCount && s.timerPending {
+			s.timerPending = !s.timer.Stop()
+		}
 		return nil
 	}
 	s.deferredCount++

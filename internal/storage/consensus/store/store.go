@@ -112,7 +112,7 @@ func (s *Store) openDatabases(options Options) (err error) {
 
 func (s *Store) newPebbleOptions(options Options) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS: pebblefs.OrderMarkers(s.fs), FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
+		FS: pebblefs.PrefillLogs(pebblefs.OrderMarkers(s.fs)), FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
 		MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100, MaxOpenFiles: 4096,
 		EventListener: &pebble.EventListener{
 			BackgroundError: options.OnFailure,
