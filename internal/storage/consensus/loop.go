@@ -70,8 +70,9 @@ func (n *Node) finishShutdown(ctx context.Context) error {
 // dispatchOutput hands the core's work to the other goroutines and publishes its status.
 func (n *Node) dispatchOutput() replica.Status {
 	output, status := n.core.TakeOutput(), n.core.Status()
-	n.writes.push(output.Writes...)
+	// The goroutine that is woken last runs next on this thread, and a proposer waits longest for a write.
 	n.committed.push(output.Committed...)
+	n.writes.push(output.Writes...)
 	for _, message := range output.Messages {
 		n.transport.send(message)
 	}

@@ -272,6 +272,13 @@ func (n *Node) WaitApplied(ctx context.Context, index uint64) error {
 	if !n.status.Load().IsRecovered {
 		return ErrRecovering
 	}
+	if n.applied.Load().GetPosition().GetIndex() < index {
+		n.post(ctx, func() { n.core.RequestRead() }) // The leader then sends the commit index that it withholds.
+	}
+	return n.waitForIndex(ctx, index)
+}
+
+func (n *Node) waitForIndex(ctx context.Context, index uint64) error {
 	for applied := n.applied.Load(); applied.GetPosition().GetIndex() < index; applied = n.applied.Load() {
 		if _, err := receive(ctx, n, applied.superseded); err != nil {
 			return err
@@ -304,7 +311,7 @@ func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return index, n.WaitApplied(ctx, index)
+	return index, n.waitForIndex(ctx, index)
 }
 
 // post runs event on the loop, unless ctx or the node ends first.

@@ -115,6 +115,7 @@ type Replica struct {
 	election   election
 	reads      reads
 	snapshot   snapshotTransfer
+	notices    []*raftpb.Message // withheld commit notices, at most one for each follower
 
 	output Output
 }
@@ -146,6 +147,7 @@ func New(options Options) (*Replica, error) {
 // Tick advances the replica's clock by TickInterval.
 func (r *Replica) Tick() {
 	r.drainRaft()
+	r.sendAllNotices()
 	r.tick++
 	r.tickRecovery()
 	if r.raft == nil {
@@ -197,6 +199,10 @@ func (r *Replica) stepRaft(message *raftpb.Message) {
 		return // the resignation overtook it
 	}
 	r.observeMessage(message)
+	if kind == raftpb.MsgReadIndex {
+		r.drainRaft()
+		r.sendNotice(from)
+	}
 	switch {
 	case isVoteRequest && !r.isPastFence(getCandidatePosition(message)):
 	case kind == raftpb.MsgPreVoteResp && !message.GetReject() && !r.election.isCampaigning:
@@ -292,7 +298,7 @@ func (r *Replica) drainRaft() {
 				r.dispatchCommitted(message.GetEntries())
 			case raft.None: // the response to commitKnownConfiguration
 			default:
-				r.send(Message{To: message.GetTo(), Raft: message})
+				r.sendRaft(message)
 			}
 		}
 	}
