@@ -15,13 +15,19 @@ func ValidatePath(path string) error {
 	if len(path) > MaxPathBytes {
 		return apierror.New(apierror.LimitExceeded, "path %.80q... has %d bytes, and the limit is %d", path, len(path), MaxPathBytes)
 	}
-	for name := range strings.SplitSeq(path, "/") {
+	isValid := strings.IndexByte(path, 0) < 0
+	for start, end := 0, 0; isValid && end <= len(path); end++ {
+		if end < len(path) && path[end] != '/' {
+			continue
+		}
+		name := path[start:end]
 		if len(name) > MaxNameBytes {
 			return apierror.New(apierror.LimitExceeded, "path %q has a name of %d bytes, and the limit is %d", path, len(name), MaxNameBytes)
 		}
-		if name == "" || name == "." || name == ".." || strings.IndexByte(name, 0) >= 0 {
-			return apierror.New(apierror.InvalidArgument, "path %q is not a normalized path relative to the workspace root", path)
-		}
+		isValid, start = name != "" && name != "." && name != "..", end+1
+	}
+	if !isValid {
+		return apierror.New(apierror.InvalidArgument, "path %q is not a normalized path relative to the workspace root", path)
 	}
 	return nil
 }

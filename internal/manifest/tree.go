@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"hash/maphash"
 	"iter"
 	"slices"
@@ -219,22 +220,53 @@ func (n *node) split(path string) (before, after *node) {
 // Diff iterates in path order over the pairs of entries that differ, modification
 // times included. The side that lacks a path is Absent.
 func Diff(from, to Tree) iter.Seq2[Entry, Entry] {
-	return func(yield func(before, after Entry) bool) { diffNodes(from.root, to.root, yield) }
+	return func(yield func(before, after Entry) bool) {
+		diffNodes(from.root, to.root, func(difference Difference) bool { return yield(difference.GetEntries()) })
+	}
 }
 
-func diffNodes(from, to *node, yield func(before, after Entry) bool) bool {
+// A Difference is a pair of Diff. It points into the two trees, so a long list of them is small.
+type Difference struct {
+	// The side that lacks the path is nil.
+	before, after *node
+}
+
+// AllDifferences is Diff for a caller that keeps the pairs.
+func AllDifferences(from, to Tree) iter.Seq[Difference] {
+	return func(yield func(Difference) bool) { diffNodes(from.root, to.root, yield) }
+}
+
+// NewAddition returns the difference that adds entry.
+func NewAddition(entry Entry) Difference { return Difference{after: &node{entry: entry}} }
+
+// GetPath returns the path of both entries.
+func (d Difference) GetPath() string { return cmp.Or(d.after, d.before).entry.Path }
+
+// GetEntries returns the pair.
+func (d Difference) GetEntries() (before, after Entry) {
+	switch {
+	case d.before == nil:
+		return Entry{Path: d.after.entry.Path}, d.after.entry
+	case d.after == nil:
+		return d.before.entry, Entry{Path: d.before.entry.Path}
+	default:
+		return d.before.entry, d.after.entry
+	}
+}
+
+func diffNodes(from, to *node, yield func(Difference) bool) bool {
 	switch {
 	case from == to:
 		return true
 	case from != nil && to != nil && from.entry.Path == to.entry.Path:
-		return diffNodes(from.left, to.left, yield) && (from.entry.Equal(to.entry) || yield(from.entry, to.entry)) && diffNodes(from.right, to.right, yield)
+		return diffNodes(from.left, to.left, yield) && (from.entry.Equal(to.entry) || yield(Difference{from, to})) && diffNodes(from.right, to.right, yield)
 	case to == nil || from != nil && from.isAbove(to):
 		// The root with the higher priority cannot occur in the other subtree.
 		left, right := to.split(from.entry.Path)
-		return diffNodes(from.left, left, yield) && yield(from.entry, Entry{Path: from.entry.Path}) && diffNodes(from.right, right, yield)
+		return diffNodes(from.left, left, yield) && yield(Difference{before: from}) && diffNodes(from.right, right, yield)
 	default:
 		left, right := from.split(to.entry.Path)
-		return diffNodes(left, to.left, yield) && yield(Entry{Path: to.entry.Path}, to.entry) && diffNodes(right, to.right, yield)
+		return diffNodes(left, to.left, yield) && yield(Difference{after: to}) && diffNodes(right, to.right, yield)
 	}
 }
 

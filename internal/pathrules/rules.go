@@ -37,6 +37,7 @@ var (
 type glob struct {
 	pattern    string
 	isAnchored bool
+	isLiteral  bool
 }
 
 // Rules holds a workspace's globs together with the defaults.
@@ -65,7 +66,7 @@ func New(message *pb.PathRules) (*Rules, error) {
 			if pattern == "" || len(pattern) > maxGlobBytes || !doublestar.ValidatePattern(pattern) {
 				return nil, apierror.New(apierror.InvalidArgument, "%.100q is not a valid glob of 1 to %d bytes", text, maxGlobBytes)
 			}
-			*list.globs = append(*list.globs, glob{pattern, isAnchored})
+			*list.globs = append(*list.globs, glob{pattern, isAnchored, !strings.ContainsAny(pattern, wildcards)})
 		}
 	}
 	return rules, nil
@@ -73,6 +74,9 @@ func New(message *pb.PathRules) (*Rules, error) {
 
 // findMatch returns the shortest prefix of target, in whole names, that a glob matches.
 func findMatch(globs []glob, target string) (prefix string, matched *glob) {
+	if len(globs) == 0 {
+		return "", nil
+	}
 	start := 0
 	for name := range strings.SplitSeq(target, "/") {
 		prefix = target[:start+len(name)]
@@ -82,7 +86,7 @@ func findMatch(globs []glob, target string) (prefix string, matched *glob) {
 			if candidate.isAnchored {
 				subject = prefix
 			}
-			if doublestar.MatchUnvalidated(candidate.pattern, subject) {
+			if candidate.isLiteral && candidate.pattern == subject || !candidate.isLiteral && doublestar.MatchUnvalidated(candidate.pattern, subject) {
 				return prefix, &globs[index]
 			}
 		}
@@ -101,10 +105,10 @@ func (r *Rules) FindAtomicGroup(target string) []string {
 		}
 		return []string{root}
 	}
-	group := GetDatabaseGroup(target)
+	database := trimDatabaseSuffix(target)
 	// Ordinary files also end in "-journal", so that suffix alone does not identify a database.
-	if slices.Contains(databaseExtensions, path.Ext(group[0])) || group[0] != target && !strings.HasSuffix(target, "-journal") {
-		return group
+	if slices.Contains(databaseExtensions, path.Ext(database)) || database != target && !strings.HasSuffix(target, "-journal") {
+		return GetDatabaseGroup(target)
 	}
 	return nil
 }
@@ -112,18 +116,22 @@ func (r *Rules) FindAtomicGroup(target string) []string {
 // GetDatabaseGroup returns the group of target if it belongs to a SQLite database: the database first,
 // then its other names. Use it when IsDatabaseHeader recognizes a file that has no usual extension.
 func GetDatabaseGroup(target string) []string {
-	group := []string{target}
-	for _, suffix := range databaseSuffixes {
-		if database, ok := strings.CutSuffix(target, suffix); ok && manifest.ValidatePath(database) == nil {
-			group[0] = database
-		}
-	}
+	group := []string{trimDatabaseSuffix(target)}
 	for _, suffix := range databaseSuffixes {
 		if manifest.ValidatePath(group[0]+suffix) == nil {
 			group = append(group, group[0]+suffix)
 		}
 	}
 	return group
+}
+
+func trimDatabaseSuffix(target string) string {
+	for _, suffix := range databaseSuffixes {
+		if database, ok := strings.CutSuffix(target, suffix); ok && manifest.ValidatePath(database) == nil {
+			return database
+		}
+	}
+	return target
 }
 
 // IsDatabaseHeader reports whether content starts like a SQLite database.

@@ -268,7 +268,9 @@ type PendingCommit struct {
 	// What acceptance saves. It sets the base_generation of the paths that did not diverge.
 	SavedPaths []*SavedPath `protobuf:"bytes,2,rep,name=saved_paths,json=savedPaths,proto3" json:"saved_paths,omitempty"`
 	// The response after acceptance, without its generation.
-	Response      *CommitResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	Response *CommitResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	// The number of pages of saved paths that precede saved_paths. Each is stored as a PendingCommit with no other field.
+	PageCount     uint32 `protobuf:"varint,4,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *PendingCommit) GetResponse() *CommitResponse {
 		return x.Response
 	}
 	return nil
+}
+
+func (x *PendingCommit) GetPageCount() uint32 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
 }
 
 // The result of a commit whose caller may not have received it.
@@ -489,12 +498,14 @@ const file_mount_proto_rawDesc = "" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
 	"\bdiverged\x18\x03 \x01(\bR\bdiverged\x12\x18\n" +
-	"\acontent\x18\x04 \x01(\fR\acontent\"\xab\x01\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\"\xca\x01\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
 	"savedPaths\x125\n" +
-	"\bresponse\x18\x03 \x01(\v2\x19.snapws.v1.CommitResponseR\bresponse\"\x8f\x01\n" +
+	"\bresponse\x18\x03 \x01(\v2\x19.snapws.v1.CommitResponseR\bresponse\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\x04 \x01(\rR\tpageCount\"\x8f\x01\n" +
 	"\rCommitOutcome\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x125\n" +

@@ -24,6 +24,10 @@ import (
 
 const (
 	formatVersion = "1"
+	// pagedFormatVersion replaces formatVersion with the first page of a pending commit, which earlier builds would ignore.
+	pagedFormatVersion = "2"
+	// maxPointDeletions is the number of a mount's keys above which one range tombstone is cheaper.
+	maxPointDeletions = 4096
 	// deferredSyncDelay bounds how long a Deferred write waits for another write's fsync.
 	deferredSyncDelay = 10 * time.Millisecond
 	// reservedBytes is the free space below which new work is refused, because Pebble cannot continue after a failed write.
@@ -42,6 +46,7 @@ const (
 	tagRecord      = 'a'
 	tagCommitState = 'c'
 	tagContent     = 'd' // The suffix is a path.
+	tagPendingPage = 'g' // The suffix is the page's index.
 	tagResponse    = 'k' // The suffix is a request key.
 	tagSavedPath   = 'p' // The suffix is a path.
 )
@@ -84,8 +89,10 @@ type Mount struct {
 
 // Update is an atomic change of a mount's commit state.
 type Update struct {
-	State      *pb.CommitState
-	SavedPaths []*pb.SavedPath
+	// State is kept if this is nil.
+	State               *pb.CommitState
+	SavedPaths          []*pb.SavedPath
+	DeletesPendingPages bool
 	// Response, if set, is stored under RequestKey.
 	RequestKey string
 	Response   *pb.CommitResponse
@@ -102,8 +109,8 @@ func Open(filesystem vfs.FS, directory string) (*Store, error) {
 	version, err := s.get([]byte(versionKey))
 	if err == nil && version == nil {
 		err = database.Set([]byte(versionKey), []byte(formatVersion), pebble.Sync)
-	} else if err == nil && string(version) != formatVersion {
-		err = fmt.Errorf("the mount store %q has format version %q, and this build reads version %s", directory, version, formatVersion)
+	} else if err == nil && string(version) != formatVersion && string(version) != pagedFormatVersion {
+		err = fmt.Errorf("the mount store %q has format version %q, and this build reads versions %s and %s", directory, version, formatVersion, pagedFormatVersion)
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -211,11 +218,16 @@ func (s *Store) Delete(mountID id.Mount) error {
 			return err
 		}
 		// Point deletions, because thousands of range tombstones would slow every read of the memtable.
-		iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: makeKey(mountID, 0, ""), UpperBound: makeKey(mountID, 0xff, "")})
+		end := makeKey(mountID, 0xff, "")
+		iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: makeKey(mountID, 0, ""), UpperBound: end})
 		if err != nil {
 			return err
 		}
 		for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+			if batch.Count() > maxPointDeletions {
+				err = batch.DeleteRange(iterator.Key(), end, nil)
+				break
+			}
 			err = batch.Delete(iterator.Key(), nil)
 		}
 		return errors.Join(err, iterator.Close())
@@ -224,11 +236,17 @@ func (s *Store) Delete(mountID id.Mount) error {
 
 // Apply stores an update.
 func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) error {
-	return s.write(durability, func(batch *pebble.Batch) error {
-		err := setMessage(batch, makeKey(mountID, tagCommitState, ""), update.State)
+	return s.write(durability, func(batch *pebble.Batch) (err error) {
+		if update.State != nil {
+			err = setMessage(batch, makeKey(mountID, tagCommitState, ""), update.State)
+		}
+		if update.DeletesPendingPages {
+			err = errors.Join(err, batch.DeleteRange(makeKey(mountID, tagPendingPage, ""), makeKey(mountID, tagPendingPage+1, ""), nil))
+		}
+		metadata := &pb.SavedPath{}
 		for _, saved := range update.SavedPaths {
 			path := string(saved.GetEntry().GetPath())
-			metadata := &pb.SavedPath{Entry: saved.GetEntry(), BaseGeneration: saved.GetBaseGeneration(), Diverged: saved.GetDiverged()}
+			metadata.Entry, metadata.BaseGeneration, metadata.Diverged = saved.GetEntry(), saved.GetBaseGeneration(), saved.GetDiverged()
 			err = errors.Join(err, setMessage(batch, makeKey(mountID, tagSavedPath, path), metadata))
 			if saved.GetDiverged() {
 				err = errors.Join(err, batch.Set(makeKey(mountID, tagContent, path), saved.GetContent(), nil))

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -27,6 +28,39 @@ func (c change) isDirectory() bool {
 	return c.before.Kind == manifest.Directory || c.after.Kind == manifest.Directory
 }
 
+// changeList holds changes in path order, in 24 bytes each.
+type changeList []listedChange
+
+type listedChange struct {
+	manifest.Difference
+	group *[]string
+}
+
+func (c listedChange) expand() (expanded change) {
+	if expanded.before, expanded.after = c.GetEntries(); c.group != nil {
+		expanded.group = *c.group
+	}
+	return expanded
+}
+
+func (l changeList) all() iter.Seq[change] {
+	return func(yield func(change) bool) {
+		for _, listed := range l {
+			if !yield(listed.expand()) {
+				return
+			}
+		}
+	}
+}
+
+func (l changeList) find(path string) (change, bool) {
+	index, found := slices.BinarySearchFunc(l, path, func(c listedChange, path string) int { return strings.Compare(c.GetPath(), path) })
+	if !found {
+		return change{}, false
+	}
+	return l[index].expand(), true
+}
+
 // AddCaptureOptions tells a capture which content is saved already, and which paths it need not read.
 func (l *Ledger) AddCaptureOptions(options snapshot.CaptureOptions) snapshot.CaptureOptions {
 	options.Saved = new(l.savedTree)
@@ -42,9 +76,9 @@ func (l *Ledger) ListChanges(ctx context.Context, capture *snapshot.Capture) ([]
 	if err != nil {
 		return nil, nil, err
 	}
-	messages := make([]*pb.PathChange, len(changes))
-	for index, change := range changes {
-		messages[index] = NewPathChange([]byte(change.after.Path), change.before.Exists(), change.after.Exists())
+	messages := make([]*pb.PathChange, 0, len(changes))
+	for change := range changes.all() {
+		messages = append(messages, NewPathChange([]byte(change.after.Path), change.before.Exists(), change.after.Exists()))
 	}
 	return messages, skipped, nil
 }
@@ -60,15 +94,15 @@ func NewPathChange(path []byte, existed, exists bool) *pb.PathChange {
 	return &pb.PathChange{Path: path, Kind: kind}
 }
 
-func (l *Ledger) findSavableChanges(ctx context.Context, capture *snapshot.Capture) ([]change, []*pb.SkippedPath, error) {
+func (l *Ledger) findSavableChanges(ctx context.Context, capture *snapshot.Capture) (changeList, []*pb.SkippedPath, error) {
 	changes, err := l.findChanges(ctx, capture)
 	if err != nil {
 		return nil, nil, err
 	}
 	skipped := listSkipped(capture)
 	excluded := map[string]bool{}
-	changes = slices.DeleteFunc(changes, func(c change) bool {
-		path := c.after.Path
+	changes = slices.DeleteFunc(changes, func(listed listedChange) bool {
+		c, path := listed.expand(), listed.GetPath()
 		parent, _ := manifest.SplitPath(path)
 		if c.before.Exists() || !excluded[parent] && !l.rules.IsExcluded(path) {
 			return false
@@ -89,37 +123,44 @@ func listSkipped(capture *snapshot.Capture) []*pb.SkippedPath {
 }
 
 // findChanges returns the changes in path order, without the atomic groups that were only read.
-func (l *Ledger) findChanges(ctx context.Context, capture *snapshot.Capture) ([]change, error) {
-	var changes []change
+func (l *Ledger) findChanges(ctx context.Context, capture *snapshot.Capture) (changeList, error) {
+	var changes changeList
 	isWritten := map[string]bool{} // By the first root of a group.
-	for before, after := range manifest.Diff(l.savedTree, capture.Tree) {
+	for difference := range manifest.AllDifferences(l.savedTree, capture.Tree) {
+		before, after := difference.GetEntries()
 		if before.HasSameContent(after) {
 			continue
 		}
-		group, err := l.findAtomicGroup(ctx, capture, after.Path)
+		group, err := l.findAtomicGroup(ctx, capture, after)
 		if err != nil {
 			return nil, err
 		}
-		c := change{before: before, after: after, group: group}
-		changes = append(changes, c)
-		if c.group != nil && !isWritten[c.group[0]] {
-			isRead, err := l.isSideEffectOfRead(ctx, capture, c)
+		listed := listedChange{Difference: difference}
+		if group != nil {
+			listed.group = new(group)
+		}
+		changes = append(changes, listed)
+		if group != nil && !isWritten[group[0]] {
+			isRead, err := l.isSideEffectOfRead(ctx, capture, listed.expand())
 			if err != nil {
 				return nil, err
 			}
-			isWritten[c.group[0]] = !isRead
+			isWritten[group[0]] = !isRead
 		}
 	}
-	return slices.DeleteFunc(changes, func(c change) bool { return c.group != nil && !isWritten[c.group[0]] }), nil
+	return slices.DeleteFunc(changes, func(c listedChange) bool { return c.group != nil && !isWritten[(*c.group)[0]] }), nil
 }
 
 // findAtomicGroup also recognizes a SQLite database by its header, whatever its name.
-func (l *Ledger) findAtomicGroup(ctx context.Context, capture *snapshot.Capture, path string) ([]string, error) {
+func (l *Ledger) findAtomicGroup(ctx context.Context, capture *snapshot.Capture, entry manifest.Entry) ([]string, error) {
 	const minPageSize = 512
+	path, database := entry.Path, entry
 	if group := l.rules.FindAtomicGroup(path); group != nil {
 		return group, nil
 	}
-	database := capture.Tree.Get(strings.TrimSuffix(path, "-journal"))
+	if databasePath, isJournal := strings.CutSuffix(path, "-journal"); isJournal {
+		database = capture.Tree.Get(databasePath)
+	}
 	if database.Size == 0 || database.Size%minPageSize != 0 {
 		return nil, nil
 	}
@@ -203,7 +244,7 @@ func readFile(entry manifest.Entry, readChunk func(index int) ([]byte, error)) (
 
 // checkBase implements I2 for writes: a run may have copied damaged bytes of its base into any file
 // that it wrote. So over a damaged base, only chunks that the mount had before can be saved.
-func (l *Ledger) checkBase(changes []change) error {
+func (l *Ledger) checkBase(changes changeList) error {
 	damage := l.base.CheckIntegrity()
 	if damage == nil {
 		return nil
@@ -214,7 +255,7 @@ func (l *Ledger) checkBase(changes []change) error {
 			known[hash] = true
 		}
 	}
-	for _, c := range changes {
+	for c := range changes.all() {
 		if slices.ContainsFunc(c.after.Chunks, func(hash chunk.Hash) bool { return !known[hash] }) {
 			return apierror.New(apierror.Internal, "the cache under %q is damaged (%v), so %q may hold wrong bytes that the run read from it; "+
 				"nothing was committed or discarded: check the changed files, copy them into a new mount, and unmount this one with --discard",
@@ -222,6 +263,13 @@ func (l *Ledger) checkBase(changes []change) error {
 		}
 	}
 	return nil
+}
+
+// convertAll converts each value when it is needed, so that no second copy of a large delta exists.
+func convertAll[From, To any](values iter.Seq[From], convert func(From) To) iter.Seq[To] {
+	return func(yield func(To) bool) {
+		values(func(value From) bool { return yield(convert(value)) })
+	}
 }
 
 func sortKeys[V any](values map[string]V) []string { return slices.Sorted(maps.Keys(values)) }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -60,7 +61,7 @@ type commit struct {
 	*Ledger
 	request       *pb.CommitRequest
 	capture       *snapshot.Capture
-	changes       []change
+	changes       changeList
 	skipped       []*pb.SkippedPath
 	preconditions []*pb.Precondition
 	uploader      *uploader
@@ -69,8 +70,8 @@ type commit struct {
 
 // proposal is what one attempt writes, and what its acceptance saves.
 type proposal struct {
-	writes     []write
-	savedPaths []*pb.SavedPath
+	writes     iter.Seq[write]
+	savedPaths iter.Seq[*pb.SavedPath]
 	skipped    []*pb.SkippedPath
 	read       snapshot.ChunkReader
 }
@@ -86,12 +87,12 @@ func (l *Ledger) commitCapture(ctx context.Context, request *pb.CommitRequest, c
 		return nil, err
 	}
 	if len(c.changes) == 0 {
-		return c.finishUnchanged(ctx, &proposal{})
+		return c.finishUnchanged(ctx, c.newVerbatimProposal())
 	}
 	// The copy backend cannot prevent the writes.
 	if l.record.GetReadOnly() {
 		return nil, apierror.New(apierror.PermissionDenied, "%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
-			l.record.GetDirectory(), c.changes[0].after.Path)
+			l.record.GetDirectory(), c.changes[0].GetPath())
 	}
 	if err := l.checkBase(c.changes); err != nil {
 		return nil, err
@@ -116,21 +117,21 @@ func (l *Ledger) commitCapture(ctx context.Context, request *pb.CommitRequest, c
 // addDivergedParents writes again each skipped directory that gains an entry, because storage may not have it.
 func (c *commit) addDivergedParents() {
 	parents := map[string]bool{}
-	for _, change := range c.changes {
+	for change := range c.changes.all() {
 		for parent := range manifest.Ancestors(change.after.Path) {
 			if !change.after.Exists() || !c.saved[parent].diverged {
 				break
 			}
-			if _, isChanged := c.findChange(parent); !isChanged {
+			if _, isChanged := c.changes.find(parent); !isChanged {
 				parents[parent] = true
 			}
 		}
 	}
 	for parent := range parents {
-		c.changes = append(c.changes, change{before: manifest.Entry{Path: parent}, after: c.capture.Tree.Get(parent)})
+		c.changes = append(c.changes, listedChange{Difference: manifest.NewAddition(c.capture.Tree.Get(parent))})
 	}
 	if len(parents) > 0 {
-		slices.SortFunc(c.changes, func(a, b change) int { return cmp.Compare(a.after.Path, b.after.Path) })
+		slices.SortFunc(c.changes, func(a, b listedChange) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
 	}
 }
 
@@ -140,7 +141,7 @@ func (c *commit) addPreconditions() {
 	for _, path := range c.request.GetRequireUnchanged() {
 		paths[string(path)] = true
 	}
-	for _, change := range c.changes {
+	for change := range c.changes.all() {
 		for _, root := range change.group {
 			paths[root] = true
 		}
@@ -158,38 +159,53 @@ func (c *commit) addPreconditions() {
 func (c *commit) addSources() {
 	const scannedEntriesPerChunk = 4096
 	base := c.base.Tree()
-	for _, change := range c.changes {
-		path := change.after.Path
-		if saved, ok := c.saved[path]; ok && !saved.diverged && saved.baseGeneration != 0 {
-			c.uploader.addSource(saved.baseGeneration, saved.entry)
-		}
-		c.uploader.addSource(c.getGeneration(), base.Get(path))
-	}
-	isMissing, missingBytes := map[chunk.Hash]bool{}, 0
-	for _, change := range c.changes {
-		for _, ref := range change.after.AllChunks() {
-			if c.uploader.sources[ref.Hash] == nil {
-				isMissing[ref.Hash], missingBytes = true, missingBytes+ref.Size
+	for change := range c.changes.all() {
+		original := change.before
+		if saved, ok := c.saved[original.Path]; ok {
+			if !saved.diverged && saved.baseGeneration != 0 {
+				c.uploader.addSource(saved.baseGeneration, change.before)
 			}
+			original = base.Get(original.Path)
 		}
+		c.uploader.addSource(c.getGeneration(), original)
 	}
-	if missingBytes <= manifest.MaxInlineBytes || base.Len() > missingBytes/chunk.MaxSize*scannedEntriesPerChunk {
+	if c.uploader.expectedBytes = c.countMissingBytes(nil); c.uploader.expectedBytes <= manifest.MaxInlineBytes ||
+		int64(base.Len()) > c.uploader.expectedBytes/chunk.MaxSize*scannedEntriesPerChunk {
 		return
 	}
+	isMissing := map[chunk.Hash]bool{}
+	c.countMissingBytes(isMissing)
 	for entry := range base.All() {
 		if slices.ContainsFunc(entry.Chunks, func(hash chunk.Hash) bool { return isMissing[hash] }) {
 			c.uploader.addSource(c.getGeneration(), entry)
 		}
 	}
+	c.uploader.expectedBytes = c.countMissingBytes(nil)
+}
+
+// countMissingBytes returns the size of the changes' chunks that have no source, and adds them to isMissing unless that is nil.
+func (c *commit) countMissingBytes(isMissing map[chunk.Hash]bool) (byteCount int64) {
+	for change := range c.changes.all() {
+		for _, ref := range change.after.AllChunks() {
+			if _, hasSource := c.uploader.sources[ref.Hash]; hasSource {
+				continue
+			}
+			if byteCount += int64(ref.Size); isMissing != nil {
+				isMissing[ref.Hash] = true
+			}
+		}
+	}
+	return byteCount
 }
 
 func (c *commit) newVerbatimProposal() *proposal {
-	p := &proposal{read: c.capture.ReadChunk}
-	for _, change := range c.changes {
-		p.writes = append(p.writes, write{entry: change.after, baseGeneration: c.getBaseGeneration(change.after.Path)})
-		p.savedPaths = append(p.savedPaths, &pb.SavedPath{Entry: change.after.ToProto()})
+	return &proposal{
+		writes: convertAll(c.changes.all(), func(change change) write {
+			return write{entry: change.after, baseGeneration: c.getBaseGeneration(change.after.Path)}
+		}),
+		savedPaths: convertAll(c.changes.all(), func(change change) *pb.SavedPath { return &pb.SavedPath{Entry: change.after.ToProto()} }),
+		read:       c.capture.ReadChunk,
 	}
-	return p
 }
 
 // attempt has storage judge one delta.
@@ -226,7 +242,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	}}
 	response := c.newResponse(p)
 	response.Changed, response.Attempts = true, c.attemptCount+1
-	return c.send(ctx, &pb.PendingCommit{Command: command, SavedPaths: p.savedPaths, Response: response})
+	return c.send(ctx, &pb.PendingCommit{Command: command, Response: response}, p.savedPaths)
 }
 
 func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
@@ -249,10 +265,10 @@ func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitRe
 		}
 	}
 	response := c.newResponse(p)
-	if key == "" && len(p.savedPaths) == 0 {
+	if key == "" && len(c.changes) == 0 {
 		return response, nil
 	}
-	return response, c.update(mountstore.Update{State: c.state, SavedPaths: p.savedPaths, RequestKey: key, Response: response}, mountstore.Synced)
+	return response, c.update(mountstore.Update{State: c.state, SavedPaths: slices.Collect(p.savedPaths), RequestKey: key, Response: response}, mountstore.Synced)
 }
 
 // lookUpRequest returns the result that storage recorded under the command's request key, or nil. A refusal is an error.

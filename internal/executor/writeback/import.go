@@ -86,15 +86,12 @@ func (w *Writer) publishTree(ctx context.Context, create *pb.CreateWorkspace, re
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return nil, err
 	}
-	writes := make([]write, 0, tree.Len())
-	for entry := range tree.All() {
-		writes = append(writes, write{entry: entry})
-	}
+	writes := convertAll(tree.All(), func(entry manifest.Entry) write { return write{entry: entry} })
 	return retryExpired(func() (*pb.CreateResponse, error) {
 		u := w.newUploader(id.New[id.Workspace](), nil)
 		defer u.releaseStage()
 		var err error
-		create.WorkspaceId = u.workspaceID.Bytes()
+		create.WorkspaceId, u.expectedBytes = u.workspaceID.Bytes(), tree.TotalBytes()
 		if create.Payload, err = u.buildPayload(ctx, writes, read); err != nil {
 			return nil, err
 		}

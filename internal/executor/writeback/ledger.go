@@ -19,9 +19,8 @@ type Base interface {
 	CheckIntegrity() error
 }
 
-// savedPath is a pb.SavedPath without its content.
+// savedPath is a pb.SavedPath without its entry and content.
 type savedPath struct {
-	entry          manifest.Entry
 	baseGeneration manifest.Generation
 	diverged       bool
 }
@@ -42,8 +41,9 @@ type Ledger struct {
 	saved       map[string]savedPath
 
 	base Base
-	// savedTree is the base with the entries of saved applied.
-	savedTree manifest.Tree
+	// savedTree is the base with the saved entries applied. Until there is a base, unappliedEntries holds them, oldest first.
+	savedTree        manifest.Tree
+	unappliedEntries []manifest.Entry
 }
 
 // OpenLedger returns the ledger of a new or stored mount. Only ResolvePending works before SetBase.
@@ -63,11 +63,10 @@ func (w *Writer) OpenLedger(stored *mountstore.Mount) (*Ledger, error) {
 
 // SetBase attaches the mount's generation.
 func (l *Ledger) SetBase(base Base) {
-	entries := make([]manifest.Entry, 0, len(l.saved))
-	for _, path := range sortKeys(l.saved) {
-		entries = append(entries, l.saved[path].entry)
+	if l.base != nil {
+		l.unappliedEntries = manifest.ListChanges(l.base.Tree(), l.savedTree)
 	}
-	l.base, l.savedTree = base, base.Tree().Apply(entries)
+	l.base, l.savedTree, l.unappliedEntries = base, base.Tree().Apply(l.unappliedEntries), nil
 }
 
 func (l *Ledger) addSaved(messages []*pb.SavedPath) error {
@@ -78,9 +77,11 @@ func (l *Ledger) addSaved(messages []*pb.SavedPath) error {
 			return fmt.Errorf("saved path of mount %s: %w", l.mountID, err)
 		}
 		entries[index] = entry
-		l.saved[entry.Path] = savedPath{entry: entry, baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged()}
+		l.saved[entry.Path] = savedPath{baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged()}
 	}
-	if l.base != nil {
+	if l.base == nil {
+		l.unappliedEntries = append(l.unappliedEntries, entries...)
+	} else {
 		l.savedTree = l.savedTree.Apply(entries)
 	}
 	return nil
@@ -99,6 +100,7 @@ func (l *Ledger) getMinIndex() uint64 { return max(l.record.GetIndex(), l.state.
 
 // update stores the next state, and then adopts it.
 func (l *Ledger) update(update mountstore.Update, durability mountstore.Durability) error {
+	update.DeletesPendingPages = l.state.GetPending().GetPageCount() > 0 && update.State.GetPending() != l.state.GetPending()
 	if err := l.store.Apply(l.mountID, update, durability); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"iter"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,9 @@ import (
 
 // This file implements I5. A commit is durable as pending before it is sent, and only two things
 // end that: a result that storage recorded, or the knowledge that no copy of it ever left.
+
+// pendingPageLength bounds the saved paths of a pending commit that are in memory at once.
+const pendingPageLength = 2048
 
 // HasPending reports whether a commit's outcome is unknown.
 func (l *Ledger) HasPending() bool { return l.state.GetPending() != nil }
@@ -31,11 +35,22 @@ func (l *Ledger) ResolvePending(ctx context.Context) error {
 }
 
 // send persists and proposes a new commit, and returns its response or its refusal.
-func (l *Ledger) send(ctx context.Context, pending *pb.PendingCommit) (*pb.CommitResponse, error) {
+func (l *Ledger) send(ctx context.Context, pending *pb.PendingCommit, savedPaths iter.Seq[*pb.SavedPath]) (*pb.CommitResponse, error) {
+	byteCount := 0
+	for saved := range savedPaths {
+		if len(pending.SavedPaths) == pendingPageLength {
+			pageBytes, err := l.store.SetPendingPage(l.mountID, pending.PageCount, pending.SavedPaths)
+			if err != nil {
+				return nil, err
+			}
+			byteCount, pending.SavedPaths, pending.PageCount = byteCount+pageBytes, nil, pending.PageCount+1
+		}
+		pending.SavedPaths = append(pending.SavedPaths, saved)
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if err := l.store.CheckSpace(proto.Size(pending)); err != nil {
+	if err := l.store.CheckSpace(byteCount + proto.Size(pending)); err != nil {
 		return nil, err
 	}
 	previous := l.state
@@ -84,11 +99,9 @@ func (l *Ledger) finishPending(result *pb.Result, isReported bool) (*pb.CommitOu
 		outcome.Response = pending.GetResponse()
 		outcome.Response.Generation = generation
 		update.State.LastGeneration, update.State.LastIndex = generation, result.GetIndex()
-		update.SavedPaths, update.Response = pending.GetSavedPaths(), outcome.GetResponse()
-		for _, saved := range update.SavedPaths {
-			if !saved.GetDiverged() {
-				saved.BaseGeneration = generation
-			}
+		update.SavedPaths, update.Response = advanceBases(pending.GetSavedPaths(), generation), outcome.GetResponse()
+		if err := l.savePendingPages(generation); err != nil {
+			return nil, l.newUnknownError(err)
 		}
 	}
 	if !isReported && !isExpiry(apierror.FromProto(result.GetError())) {
@@ -100,6 +113,34 @@ func (l *Ledger) finishPending(result *pb.Result, isReported bool) (*pb.CommitOu
 		return nil, l.newUnknownError(err)
 	}
 	return outcome, nil
+}
+
+// savePendingPages saves the paths in the pages of an accepted commit. The commit stays
+// pending meanwhile, so after a crash or a failure this is repeated.
+func (l *Ledger) savePendingPages(generation uint64) error {
+	for index := range l.state.GetPending().GetPageCount() {
+		page, err := l.store.GetPendingPage(l.mountID, index)
+		if err == nil {
+			err = l.store.Apply(l.mountID, mountstore.Update{SavedPaths: advanceBases(page, generation)}, mountstore.Deferred)
+		}
+		if err == nil {
+			err = l.addSaved(page)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advanceBases makes generation the base of the paths that storage took verbatim, and returns savedPaths.
+func advanceBases(savedPaths []*pb.SavedPath, generation uint64) []*pb.SavedPath {
+	for _, saved := range savedPaths {
+		if !saved.GetDiverged() {
+			saved.BaseGeneration = generation
+		}
+	}
+	return savedPaths
 }
 
 func (l *Ledger) newReplayedResponse(result *pb.Result) *pb.CommitResponse {

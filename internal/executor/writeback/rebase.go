@@ -47,7 +47,7 @@ func (l *Ledger) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capt
 		}
 	}
 	isGroupDone := map[string]bool{}
-	for _, change := range changes {
+	for change := range changes.all() {
 		path := change.after.Path
 		if change.group != nil {
 			done, ok := isGroupDone[change.group[0]]

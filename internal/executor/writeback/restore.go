@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/id"
@@ -63,10 +64,9 @@ func (w *Writer) attemptRestore(ctx context.Context, request *pb.RestoreRequest,
 	if err != nil {
 		return nil, err
 	}
-	writes := make([]write, len(entries))
-	for index, entry := range entries {
-		writes[index] = write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: &pb.Source{Generation: request.GetGeneration(), Path: []byte(entry.Path)}}
-	}
+	writes := convertAll(slices.Values(entries), func(entry manifest.Entry) write {
+		return write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: source{manifest.Generation(request.GetGeneration()), entry.Path}}
+	})
 	u := w.newUploader(workspaceID, mountID.Bytes())
 	defer u.releaseStage()
 	if commit.Payload, err = u.buildPayload(ctx, writes, nil); err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/manifest"
@@ -30,7 +29,7 @@ type mergeLoop struct {
 func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
 	loop := &mergeLoop{commit: c, contents: c.newContentCache(c.capture), isContended: map[string]bool{}}
 	defer loop.contents.close()
-	for _, change := range c.changes {
+	for change := range c.changes.all() {
 		if c.saved[change.after.Path].diverged {
 			loop.isContended[change.after.Path] = true
 			loop.needsTree = loop.needsTree || change.isDirectory()
@@ -70,7 +69,7 @@ func (l *mergeLoop) addConflicts(refusal error) error {
 		if l.request.GetRequireHead() || slices.ContainsFunc(l.request.GetRequireUnchanged(), func(root []byte) bool { return manifest.IsWithin(path, string(root)) }) {
 			reasons[path] = "required to be unchanged"
 		}
-		change, isChanged := l.findChange(path)
+		change, isChanged := l.changes.find(path)
 		isNew := manifest.Generation(conflict.GetGeneration()) > l.mergedGeneration || isChanged && !l.isContended[path]
 		if isChanged {
 			l.isContended[path] = true
@@ -84,31 +83,23 @@ func (l *mergeLoop) addConflicts(refusal error) error {
 	return nil
 }
 
-func (c *commit) findChange(path string) (change, bool) {
-	index, found := slices.BinarySearchFunc(c.changes, path, func(c change, path string) int { return strings.Compare(c.after.Path, path) })
-	if !found {
-		return change{}, false
-	}
-	return c.changes[index], true
-}
-
 // listPaths returns the paths whose current entries a turn needs, the contended ones first. Directories
 // that did not conflict are left out: many writers create the same one, and storage merges that.
 func (l *mergeLoop) listPaths() []string {
 	paths := sortKeys(l.isContended)
-	for _, change := range l.changes {
+	for change := range l.changes.all() {
 		if path := change.after.Path; !l.isContended[path] && !change.isDirectory() {
 			paths = append(paths, path)
 		}
 	}
 	if len(paths) == 0 {
-		paths = append(paths, l.changes[0].after.Path)
+		paths = append(paths, l.changes[0].GetPath())
 	}
 	return paths
 }
 
 func (l *mergeLoop) takeTurn(ctx context.Context) (*pb.CommitResponse, error) {
-	for _, change := range l.changes {
+	for change := range l.changes.all() {
 		path := change.after.Path
 		if l.isContended[path] && change.after.Kind == manifest.File && max(change.before.Size, change.after.Size) <= maxMergeFileBytes && !l.rules.IsRegenerable(path) {
 			if _, err := l.contents.readOwnSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
@@ -143,7 +134,7 @@ func (l *mergeLoop) takeTurn(ctx context.Context) (*pb.CommitResponse, error) {
 		return nil, m.newUnresolvedError(ctx, head.lastGeneration, "")
 	}
 	p := l.newMergedProposal(m, head)
-	if len(p.writes) == 0 {
+	if len(m.entries) == 0 {
 		return l.finishUnchanged(ctx, p)
 	}
 	return l.attempt(ctx, p, reservation.ID.Bytes())
@@ -174,7 +165,7 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})
-	for _, change := range l.changes {
+	for change := range l.changes.all() {
 		if !l.isStale(head, change.after.Path) {
 			m.entries[change.after.Path] = change.after
 		} else if err := m.mergeChange(ctx, change); err != nil {
@@ -194,21 +185,20 @@ func markHeadMoved(err error) error {
 }
 
 func (l *mergeLoop) newMergedProposal(m *merger, head *headReading) *proposal {
-	p := &proposal{skipped: m.skipped, read: m.readChunk}
-	for _, entry := range m.listEntries() {
+	writes := convertAll(slices.Values(m.listEntries()), func(entry manifest.Entry) write {
 		w := write{entry: entry, baseGeneration: l.getBaseGeneration(entry.Path)}
-		if _, isChanged := l.findChange(entry.Path); !isChanged || l.isStale(head, entry.Path) {
+		if _, isChanged := l.changes.find(entry.Path); !isChanged || l.isStale(head, entry.Path) {
 			w.baseGeneration, w.replaced = cmp.Or(head.entries[entry.Path].readGeneration, head.lastGeneration), m.head.Get(entry.Path)
 		}
-		p.writes = append(p.writes, w)
-	}
-	for _, change := range l.changes {
-		path := change.after.Path
-		saved := &pb.SavedPath{Entry: change.after.ToProto()}
-		if written, ok := m.entries[path]; !ok || !written.HasSameContent(change.after) {
+		return w
+	})
+	savedPaths := convertAll(l.changes.all(), func(c change) *pb.SavedPath {
+		path := c.after.Path
+		saved := &pb.SavedPath{Entry: c.after.ToProto()}
+		if written, ok := m.entries[path]; !ok || !written.HasSameContent(c.after) {
 			saved.Diverged, saved.BaseGeneration, saved.Content = true, uint64(l.saved[path].baseGeneration), l.contents.sides[path].ours
 		}
-		p.savedPaths = append(p.savedPaths, saved)
-	}
-	return p
+		return saved
+	})
+	return &proposal{writes: writes, savedPaths: savedPaths, skipped: m.skipped, read: m.readChunk}
 }

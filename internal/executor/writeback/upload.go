@@ -2,10 +2,9 @@ package writeback
 
 import (
 	"bytes"
-	"cmp"
 	"context"
+	"iter"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,32 +22,9 @@ import (
 const (
 	// maxInlineCandidateBytes bounds the uncompressed chunks that are encoded to see whether they fit inline.
 	maxInlineCandidateBytes = 4 * manifest.MaxInlineBytes
-	// uploadSliceBytes is uploaded and then staged as a unit, so that receipts reach the log long before they expire.
-	uploadSliceBytes = 512 << 20
 	// maxSeedBytes is the largest upload that is also written to the cache.
 	maxSeedBytes = 64 << 20
-	// maxChangeSources bounds the rows that apply reads for one change.
-	maxChangeSources = 8
 )
-
-// write is one change of a delta.
-type write struct {
-	entry          manifest.Entry
-	baseGeneration manifest.Generation
-	// replaced is the entry that storage has at the path if it accepts the write. Its chunks need no source.
-	replaced manifest.Entry
-	// source, if set, has all chunks of entry.
-	source *pb.Source
-}
-
-// missingChunk is a chunk that storage must receive. writeIndex is the first write that has it.
-type missingChunk struct {
-	ref                    chunk.Ref
-	writeIndex, chunkIndex int
-}
-
-// packSet is the result of one upload.
-type packSet struct{ packs []*pb.Pack }
 
 // uploader builds the payloads of one request. What it encoded or uploaded for a refused attempt serves the next one.
 type uploader struct {
@@ -56,12 +32,13 @@ type uploader struct {
 	workspaceID id.Workspace
 	// mountID is nil for a new workspace.
 	mountID []byte
-	sources map[chunk.Hash]*pb.Source
+	sources map[chunk.Hash]source
+	// expectedBytes is the size of the chunks that have no source, with repetitions.
+	expectedBytes int64
 
-	encoded  map[chunk.Hash][]byte
+	encoded map[chunk.Hash][]byte
+	// uploaded also has the chunks whose upload is only planned.
 	uploaded map[chunk.Hash]*packSet
-	// uploadedMutex orders the writes of overlapping slices to uploaded.
-	uploadedMutex sync.Mutex
 	// stageID is the last stage, which the session holds until releaseStage.
 	stageID id.Stage
 }
@@ -69,19 +46,15 @@ type uploader struct {
 func (w *Writer) newUploader(workspaceID id.Workspace, mountID []byte) *uploader {
 	return &uploader{
 		Writer: w, workspaceID: workspaceID, mountID: mountID,
-		sources: map[chunk.Hash]*pb.Source{}, encoded: map[chunk.Hash][]byte{}, uploaded: map[chunk.Hash]*packSet{},
+		sources: map[chunk.Hash]source{}, encoded: map[chunk.Hash][]byte{}, uploaded: map[chunk.Hash]*packSet{},
 	}
 }
 
 // addSource lets changes reuse the chunks of an entry of a pinned generation.
 func (u *uploader) addSource(generation manifest.Generation, entry manifest.Entry) {
-	var source *pb.Source
 	for _, hash := range entry.Chunks {
-		if u.sources[hash] == nil {
-			if source == nil {
-				source = &pb.Source{Generation: uint64(generation), Path: []byte(entry.Path)}
-			}
-			u.sources[hash] = source
+		if _, isKnown := u.sources[hash]; !isKnown {
+			u.sources[hash] = source{generation, entry.Path}
 		}
 	}
 }
@@ -97,63 +70,38 @@ func (u *uploader) releaseStage() {
 }
 
 // buildPayload makes every chunk of writes available to storage. A delta that does not fit one log entry is staged.
-func (u *uploader) buildPayload(ctx context.Context, writes []write, read snapshot.ChunkReader) (*pb.Payload, error) {
+func (u *uploader) buildPayload(ctx context.Context, writes iter.Seq[write], read snapshot.ChunkReader) (payload *pb.Payload, err error) {
 	u.releaseStage()
-	delta, missing := u.planDelta(writes)
-	var missingBytes int64
-	for _, m := range missing {
-		missingBytes += int64(m.ref.Size)
+	progress.From(ctx).Begin("upload", u.expectedBytes)
+	nextPart, stop := iter.Pull(u.planParts(writes, progress.From(ctx)))
+	defer stop()
+	if first, _ := nextPart(); first.isLast && countBatchChanges(first.Changes) == len(first.Changes) {
+		payload, err = &pb.Payload{Delta: first.Delta}, u.completeDirect(ctx, first, read)
+	} else {
+		payload, err = u.stageParts(ctx, first, nextPart, read)
 	}
-	if countBatchChanges(delta.GetChanges()) < len(writes) || missingBytes > uploadSliceBytes {
-		return u.stageDelta(ctx, delta, missing, missingBytes, writes, read)
+	if err != nil {
+		clear(u.uploaded)
 	}
-	if missingBytes <= maxInlineCandidateBytes {
-		inline, err := u.encodeInline(ctx, missing, writes, read)
-		if err != nil {
-			return nil, err
-		}
-		if len(inline) == len(missing) {
-			delta.InlineChunks = inline
-			return &pb.Payload{Delta: delta}, nil
-		}
-	}
-	progress.From(ctx).Begin("upload", missingBytes)
-	packs, err := u.uploadSlice(ctx, missing, missingBytes <= maxSeedBytes, writes, read)
-	delta.Packs = append(delta.Packs, packs...)
-	return &pb.Payload{Delta: delta}, err
+	return payload, err
 }
 
-// planDelta returns the changes with their sources and the earlier packs that they use, and the chunks that are in neither.
-func (u *uploader) planDelta(writes []write) (*pb.Delta, []missingChunk) {
-	delta := &pb.Delta{Changes: make([]*pb.Change, len(writes))}
-	var missing []missingChunk
-	isMissing, isUsed := map[chunk.Hash]bool{}, map[*packSet]bool{}
-	for writeIndex, w := range writes {
-		change := &pb.Change{Entry: w.entry.ToProto(), BaseGeneration: uint64(w.baseGeneration)}
-		delta.Changes[writeIndex] = change
-		var isReplaced map[chunk.Hash]bool
-		if len(w.entry.Chunks) > 0 && len(w.replaced.Chunks) > 0 {
-			isReplaced = make(map[chunk.Hash]bool, len(w.replaced.Chunks))
-			for _, hash := range w.replaced.Chunks {
-				isReplaced[hash] = true
-			}
+// completeDirect adds the missing chunks to the only part of a delta, inline if they fit.
+func (u *uploader) completeDirect(ctx context.Context, p *part, read snapshot.ChunkReader) error {
+	if p.missingBytes <= maxInlineCandidateBytes {
+		inline, err := u.encodeInline(ctx, p.missing, read)
+		if err != nil {
+			return err
 		}
-		for chunkIndex, ref := range w.entry.AllChunks() {
-			source, set := cmp.Or(w.source, u.sources[ref.Hash]), u.uploaded[ref.Hash]
-			switch {
-			case isReplaced[ref.Hash], source != nil && slices.Contains(change.Sources, source):
-			case source != nil && len(change.Sources) < maxChangeSources:
-				change.Sources = append(change.Sources, source)
-			case set != nil:
-				if !isUsed[set] {
-					isUsed[set], delta.Packs = true, append(delta.Packs, set.packs...)
-				}
-			case !isMissing[ref.Hash]:
-				isMissing[ref.Hash], missing = true, append(missing, missingChunk{ref: ref, writeIndex: writeIndex, chunkIndex: chunkIndex})
+		if len(inline) == len(p.missing) {
+			p.InlineChunks = inline
+			for _, m := range p.missing {
+				delete(u.uploaded, m.getRef().Hash)
 			}
+			return nil
 		}
 	}
-	return delta, missing
+	return u.uploadPart(ctx, p, read)
 }
 
 // countBatchChanges returns how many of the first changes fit one log entry.
@@ -169,20 +117,21 @@ func countBatchChanges(changes []*pb.Change) int {
 }
 
 // encodeInline returns as many of the missing chunks as fit inline.
-func (u *uploader) encodeInline(ctx context.Context, missing []missingChunk, writes []write, read snapshot.ChunkReader) ([]*pb.InlineChunk, error) {
+func (u *uploader) encodeInline(ctx context.Context, missing []missingChunk, read snapshot.ChunkReader) ([]*pb.InlineChunk, error) {
 	var inline []*pb.InlineChunk
 	byteCount := 0
 	for _, m := range missing {
-		encoded := u.encoded[m.ref.Hash]
+		hash := m.getRef().Hash
+		encoded := u.encoded[hash]
 		if encoded == nil {
-			data, err := read(ctx, writes[m.writeIndex].entry, m.chunkIndex, nil)
+			data, err := read(ctx, *m.entry, m.index, nil)
 			if err != nil {
 				return nil, err
 			}
 			encoded = chunk.Encode(nil, data)
-			u.encoded[m.ref.Hash] = encoded
+			u.encoded[hash] = encoded
 		}
-		message := &pb.InlineChunk{Hash: m.ref.Hash[:], Data: encoded}
+		message := &pb.InlineChunk{Hash: hash[:], Data: encoded}
 		if byteCount += proto.Size(message); byteCount > manifest.MaxInlineBytes {
 			break
 		}
@@ -191,24 +140,22 @@ func (u *uploader) encodeInline(ctx context.Context, missing []missingChunk, wri
 	return inline, nil
 }
 
-// uploadSlice stores chunks in packs that satisfy I1. With seed it also adds them to the cache,
-// so that the next mount on this executor need not fetch them.
-func (u *uploader) uploadSlice(ctx context.Context, missing []missingChunk, seed bool, writes []write, read snapshot.ChunkReader) ([]*pb.Pack, error) {
-	refs := make([]chunk.Ref, len(missing))
-	var byteCount int64
-	for index, m := range missing {
-		refs[index] = m.ref
-		byteCount += int64(m.ref.Size)
+// uploadPart stores the missing chunks in packs that satisfy I1, and adds those to the part. The chunks
+// of a small request also go into the cache, so that the next mount on this executor need not fetch them.
+func (u *uploader) uploadPart(ctx context.Context, p *part, read snapshot.ChunkReader) (err error) {
+	refs := make([]chunk.Ref, len(p.missing))
+	for index, m := range p.missing {
+		refs[index] = m.getRef()
 	}
-	if err := u.uploadBytes.Acquire(ctx, byteCount); err != nil {
-		return nil, err
+	if err := u.uploadBytes.Acquire(ctx, p.missingBytes); err != nil {
+		return err
 	}
-	defer u.uploadBytes.Release(byteCount)
-	packs, err := u.packs.Upload(ctx, refs, func(index int, buffer []byte) ([]byte, error) {
-		m := missing[index]
-		data, err := read(ctx, writes[m.writeIndex].entry, m.chunkIndex, buffer)
-		if err == nil && seed {
-			if err := u.fetcher.AddChunk(u.workspaceID, m.ref.Hash, data); err != nil {
+	defer u.uploadBytes.Release(p.missingBytes)
+	isSeeded := max(u.expectedBytes, p.missingBytes) <= maxSeedBytes
+	p.upload.packs, err = u.packs.Upload(ctx, refs, func(index int, buffer []byte) ([]byte, error) {
+		data, err := read(ctx, *p.missing[index].entry, p.missing[index].index, buffer)
+		if err == nil && isSeeded {
+			if err := u.fetcher.AddChunk(u.workspaceID, refs[index].Hash, data); err != nil {
 				slog.Debug("cannot seed the cache", "error", err)
 			}
 		}
@@ -216,74 +163,50 @@ func (u *uploader) uploadSlice(ctx context.Context, missing []missingChunk, seed
 		return data, err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	uploadedBytes.Add(float64(byteCount))
-	set := &packSet{packs: packs}
-	u.uploadedMutex.Lock()
-	defer u.uploadedMutex.Unlock()
-	for _, ref := range refs {
-		u.uploaded[ref.Hash] = set
-	}
-	return packs, nil
+	uploadedBytes.Add(float64(p.missingBytes))
+	p.Packs = append(p.Packs, p.upload.packs...)
+	return nil
 }
 
-// stagePart is a part of a delta that can be staged once isUploaded is closed.
-type stagePart struct {
-	*pb.Delta
-	isUploaded chan struct{}
-}
-
-// startSlice uploads the chunks of part in group. It returns when the last one is being read,
-// so that the next slice is compressed while the last packs of this one are sent and synced.
-func (u *uploader) startSlice(ctx context.Context, group *errgroup.Group, part stagePart, missing []missingChunk, seed bool, writes []write, read snapshot.ChunkReader) {
+// startUpload uploads the chunks of p in group, and then closes p.isUploaded. It returns when the last one
+// is being read, so that the next part is compressed while the last packs of this one are sent and synced.
+func (u *uploader) startUpload(ctx context.Context, group *errgroup.Group, p *part, read snapshot.ChunkReader) {
+	if p.isUploaded = make(chan struct{}); len(p.missing) == 0 {
+		close(p.isUploaded)
+		return
+	}
 	reading, endReading := context.WithCancel(ctx)
 	var readCount atomic.Int64
 	group.Go(func() error {
 		defer endReading()
-		packs, err := u.uploadSlice(ctx, missing, seed, writes, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
-			if readCount.Add(1) == int64(len(missing)) {
+		err := u.uploadPart(ctx, p, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+			if readCount.Add(1) == int64(len(p.missing)) {
 				endReading()
 			}
 			return read(ctx, entry, index, buffer)
 		})
 		if err == nil {
-			part.Packs = append(part.Packs, packs...)
-			close(part.isUploaded)
+			close(p.isUploaded)
 		}
 		return err
 	})
 	<-reading.Done()
 }
 
-// stageDelta uploads the missing chunks in slices, and meanwhile stages the changes whose chunks are complete.
-func (u *uploader) stageDelta(ctx context.Context, delta *pb.Delta, missing []missingChunk, missingBytes int64, writes []write, read snapshot.ChunkReader) (*pb.Payload, error) {
+// stageParts stages each part while the following ones are planned and uploaded.
+func (u *uploader) stageParts(ctx context.Context, first *part, nextPart func() (*part, bool), read snapshot.ChunkReader) (*pb.Payload, error) {
 	u.stageID = id.New[id.Stage]()
 	u.session.Hold(u.stageID)
-	progress.From(ctx).Begin("upload", missingBytes)
 	group, ctx := errgroup.WithContext(ctx)
-	parts := make(chan stagePart, 1)
+	parts := make(chan *part, 1)
 	group.Go(func() error {
 		defer close(parts)
-		for packs, start := delta.GetPacks(), 0; start < len(writes); packs = nil {
-			part := stagePart{&pb.Delta{Packs: packs}, make(chan struct{})}
-			count, byteCount := 0, 0
-			for ; count < len(missing) && byteCount+missing[count].ref.Size <= uploadSliceBytes; count++ {
-				byteCount += missing[count].ref.Size
-			}
-			if count > 0 {
-				u.startSlice(ctx, group, part, missing[:count], missingBytes <= maxSeedBytes, writes, read)
-				missing = missing[count:]
-			} else {
-				close(part.isUploaded)
-			}
-			end := len(writes)
-			if len(missing) > 0 {
-				end = missing[0].writeIndex
-			}
-			part.Changes, start = delta.GetChanges()[start:end], end
+		for p := first; p != nil; p, _ = nextPart() {
+			u.startUpload(ctx, group, p, read)
 			select {
-			case parts <- part:
+			case parts <- p:
 			case <-ctx.Done():
 				return ctx.Err()
 			}
@@ -292,22 +215,9 @@ func (u *uploader) stageDelta(ctx context.Context, delta *pb.Delta, missing []mi
 	})
 	payload := &pb.Payload{StageId: u.stageID.Bytes()}
 	group.Go(func() error {
-		for part := range parts {
-			select {
-			case <-part.isUploaded:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			for packs, changes := part.GetPacks(), part.GetChanges(); len(packs)+len(changes) > 0; payload.BatchCount++ {
-				count := countBatchChanges(changes)
-				stage := &pb.StageDelta{
-					StageId: payload.GetStageId(), BatchIndex: payload.GetBatchCount(), MountId: u.mountID, WorkspaceId: u.workspaceID.Bytes(),
-					Delta: &pb.Delta{Changes: changes[:count], Packs: packs},
-				}
-				if _, err := u.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_StageDelta{StageDelta: stage}}); err != nil {
-					return MarkUnapplied(err)
-				}
-				packs, changes = nil, changes[count:]
+		for p := range parts {
+			if err := u.stagePart(ctx, payload, p); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -318,6 +228,27 @@ func (u *uploader) stageDelta(ctx context.Context, delta *pb.Delta, missing []mi
 		return nil, err
 	}
 	return payload, nil
+}
+
+// stagePart waits for the upload of p, and adds its batches to the stage of payload.
+func (u *uploader) stagePart(ctx context.Context, payload *pb.Payload, p *part) error {
+	select {
+	case <-p.isUploaded:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for packs, changes := p.Packs, p.Changes; len(packs)+len(changes) > 0; payload.BatchCount++ {
+		count := countBatchChanges(changes)
+		stage := &pb.StageDelta{
+			StageId: payload.GetStageId(), BatchIndex: payload.GetBatchCount(), MountId: u.mountID, WorkspaceId: u.workspaceID.Bytes(),
+			Delta: &pb.Delta{Changes: changes[:count], Packs: packs},
+		}
+		if _, err := u.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_StageDelta{StageDelta: stage}}); err != nil {
+			return MarkUnapplied(err)
+		}
+		packs, changes = nil, changes[count:]
+	}
+	return nil
 }
 
 // ReadChunks reads committed chunks from storage into memory.

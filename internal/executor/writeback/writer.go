@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// maxUploadBytes bounds the bytes of concurrent uploads. One upload counts for at most uploadSliceBytes.
-	maxUploadBytes = 4 * uploadSliceBytes
+	// maxUploadBytes bounds the bytes of concurrent uploads. One upload counts for at most maxPartBytes.
+	maxUploadBytes = 4 * maxPartBytes
 	// maxMergeBytes bounds the file contents that all merges hold in memory.
 	maxMergeBytes = 512 << 20
 )
