@@ -130,6 +130,23 @@ func TestSmallPacksMergeGeometrically(t *testing.T) {
 	require.Less(t, counter.chunkCount, 8*fileCount, "each chunk is copied O(log) times")
 }
 
+func TestCompressiblePacksAreNotCopiedAgain(t *testing.T) {
+	t.Parallel()
+	c := statetest.New(t)
+	workspaceID := id.Workspace(c.Create("w"))
+	for pack := range 2 {
+		texts := make([]string, 140)
+		for i := range texts {
+			texts[i] = fmt.Sprintf("%d-%03d=%0*d", pack, i, chunk.MaxSize, pack*len(texts)+i)
+		}
+		c.Commit("w", c.MoveToPack(statetest.NewDelta(texts...)))
+	}
+	counter := &uploadCounter{Cluster: c}
+	_, err := gc.New(1, c, counter, c).CollectWorkspace(t.Context(), workspaceID)
+	require.NoError(t, err)
+	require.Zero(t, counter.chunkCount)
+}
+
 type uploadCounter struct {
 	*statetest.Cluster
 	chunkCount int

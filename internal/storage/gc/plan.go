@@ -81,7 +81,9 @@ type source struct {
 	// Compressed sizes: of the source, its kept chunks, its chunks of the head, and the frames that hold those.
 	storedBytes                          int64
 	liveBytes, headBytes, headFrameBytes float64
-	isSelected                           bool
+	// contentBytes is the uncompressed size of a pack.
+	contentBytes int
+	isSelected   bool
 }
 
 type keptChunk struct {
@@ -90,6 +92,11 @@ type keptChunk struct {
 }
 
 func (s *source) isShared() bool { return s.pack.GetReferenceCount() > 1 }
+
+// isSmall reports whether two such packs fit in one slice and one pack. Otherwise each pass would copy them again.
+func (s *source) isSmall() bool {
+	return s.storedBytes < smallPackBytes && s.pack.Pack.ChunkCount < pack.MaxChunkCount/4 && s.contentBytes < maxSliceBytes/4
+}
 
 func (s *source) getReadWaste() float64 { return s.headFrameBytes - s.headBytes }
 
@@ -159,6 +166,7 @@ func measurePack(record *pb.PackRecord, index *pack.Index, marks *markSet) *sour
 		for ; end < index.Len() && index.GetLocation(end).FrameOffset == frame.FrameOffset; end++ {
 			contentBytes += index.GetRef(end).Size
 		}
+		s.contentBytes += contentBytes
 		headBytesBefore := s.headBytes
 		for position := first; position < end; position++ {
 			ref := index.GetRef(position)
@@ -231,7 +239,7 @@ func selectSmallPacks(packs, sources []*source) {
 	var headPacks, historyPacks []*source
 	for _, s := range packs {
 		switch {
-		case s.isSelected || s.isShared() || s.storedBytes >= smallPackBytes || s.pack.Pack.ChunkCount >= pack.MaxChunkCount/4:
+		case s.isSelected || s.isShared() || !s.isSmall():
 		case 2*s.headBytes > s.liveBytes:
 			headPacks = append(headPacks, s)
 		default:
