@@ -85,6 +85,7 @@ func countManifestReads(c *statetest.Cluster, workspaceID []byte, from, to uint6
 func TestReadCostIsTheSmallerOfDifferenceAndWorkspace(t *testing.T) {
 	t.Parallel()
 	const fileCount, versionCount = 2000, 20_000
+	const readsPerMove = 4 // Three steps and a seek pass any number of versions.
 	c := statetest.New(t)
 	workspaceID := c.Create("w", listFiles(fileCount, fileCount)...)
 	_, freshReads := countManifestReads(c, workspaceID, 0, 1)
@@ -95,10 +96,10 @@ func TestReadCostIsTheSmallerOfDifferenceAndWorkspace(t *testing.T) {
 		from, to             uint64
 		entryCount, maxReads int
 	}{
-		{0, 1, fileCount + 2, freshReads + 2},
-		{0, versionCount, fileCount + 2, freshReads + 2},
-		{1, versionCount, 1, freshReads + 4},
-		{versionCount, 1, 1, freshReads + 4},
+		{0, 1, fileCount + 2, freshReads + 2*readsPerMove},
+		{0, versionCount, fileCount + 2, freshReads + 2*readsPerMove},
+		{1, versionCount, 1, freshReads + 3*readsPerMove},
+		{versionCount, 1, 1, freshReads + 3*readsPerMove},
 		{versionCount - 20, versionCount, 1, 30},
 	} {
 		entryCount, readCount := countManifestReads(c, workspaceID, read.from, read.to)

@@ -27,15 +27,23 @@ const newestGeneration = math.MaxUint64
 // A step skips any number of deleted keys, so only a reader with many lookups tries steps before a seek.
 const (
 	minSteppingLookups = 64
-	maxStepsPerLookup  = 3
+	maxStepsBeforeSeek = 3
 )
 
 // rowPathOffset is the position of the path in a row's key.
 const rowPathOffset = 2 + id.Size
 
+func appendPathKey(key, workspaceID []byte, path string) []byte {
+	return append(append(append(key, keyPrefix, byte(tableRow)), workspaceID...), path...)
+}
+
+// appendPathEnd appends the first key after the rows of path.
+func appendPathEnd(key, workspaceID []byte, path string) []byte {
+	return append(appendPathKey(key, workspaceID, path), separator[0]+1)
+}
+
 func appendRowKey(key, workspaceID []byte, path string, generation, stageNumber uint64) []byte {
-	key = append(append(append(key, keyPrefix, byte(tableRow)), workspaceID...), path...)
-	key = binary.BigEndian.AppendUint64(append(key, separator...), ^generation)
+	key = binary.BigEndian.AppendUint64(append(appendPathKey(key, workspaceID, path), separator...), ^generation)
 	if stageNumber != 0 {
 		key = binary.BigEndian.AppendUint64(key, stageNumber)
 	}
@@ -127,19 +135,26 @@ func (r *rowReader) step() {
 }
 
 // seekPath moves to the first row of path that is not newer than generation, if there is one.
-// The paths of a large batch are mostly adjacent, and a step is cheaper than a seek.
+// The paths of a large batch are mostly adjacent.
 func (r *rowReader) seekPath(path string, generation uint64) {
 	r.openOnce()
 	r.key = appendRowKey(r.key[:0], r.workspace.Id, path, generation, 0)
-	r.limit = append(append(r.limit[:0], r.key[:rowPathOffset+len(path)]...), separator[0]+1)
+	r.limit = appendPathEnd(r.limit[:0], r.workspace.Id, path)
 	if r.lookupCount++; r.lookupCount > minSteppingLookups && r.isBefore(r.key) {
-		for range maxStepsPerLookup {
-			if r.step(); !r.isBefore(r.key) {
-				return
-			}
+		r.moveForward(r.key)
+	} else {
+		r.seek(r.key)
+	}
+}
+
+// moveForward is seek for a key after the iterator's that is probably near, where steps are cheaper.
+func (r *rowReader) moveForward(key []byte) {
+	for range maxStepsBeforeSeek {
+		if r.step(); !r.isBefore(key) {
+			return
 		}
 	}
-	r.seek(r.key)
+	r.seek(key)
 }
 
 func (r *rowReader) isBefore(key []byte) bool {
@@ -187,7 +202,8 @@ func (r *rowReader) advance(path string, generation uint64) (version, staged row
 	for r.isAtPath(path) {
 		_, rowGeneration, stageNumber := parseRowKey(r.iterator.Key()[rowPathOffset:])
 		if rowGeneration > generation {
-			r.seek(appendRowKey(r.key[:0], r.workspace.Id, path, generation, 0))
+			r.key = appendRowKey(r.key[:0], r.workspace.Id, path, generation, 0)
+			r.moveForward(r.key)
 			continue
 		}
 		current := row{decodeRecord[pb.RowRecord](getValue(r.iterator)), rowGeneration}
@@ -217,10 +233,8 @@ func (r *rowReader) scanPaths(start []byte) iter.Seq[string] {
 				return
 			}
 			if r.isAtPath(path) {
-				r.step() // Most paths have one row, and a step is cheaper than a seek.
-			}
-			if r.isAtPath(path) {
-				r.seek(makeKey(tableRow, r.workspace.Id, []byte(path), []byte{1}))
+				r.key = appendPathEnd(r.key[:0], r.workspace.Id, path)
+				r.moveForward(r.key)
 			}
 		}
 	}
