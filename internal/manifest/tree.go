@@ -279,20 +279,20 @@ func ListChanges(from, to Tree) []Entry {
 	return changes
 }
 
-// ValidateChanges checks that t is well-formed at the paths of changes, which
-// it has applied: each entry's parent is a directory, and only directories have descendants.
-func (t Tree) ValidateChanges(changes []Entry) error {
+// ValidateSince checks that t is well-formed, given that previous is: each entry's
+// parent is a directory, and only directories have descendants.
+func (t Tree) ValidateSince(previous Tree) error {
 	validParent := ""
-	for _, change := range changes {
-		if parent, _ := SplitPath(change.Path); change.Exists() && parent != "" && parent != validParent {
+	for before, after := range Diff(previous, t) {
+		if parent, _ := SplitPath(after.Path); after.Exists() && parent != "" && parent != validParent {
 			if t.Get(parent).Kind != Directory {
-				return apierror.New(apierror.InvalidArgument, "the parent of %q is not a directory", change.Path)
+				return apierror.New(apierror.InvalidArgument, "the parent of %q is not a directory", after.Path)
 			}
 			validParent = parent
 		}
-		if change.Kind != Directory {
-			for descendant := range t.Descendants(change.Path) {
-				return apierror.New(apierror.InvalidArgument, "%q is below %q, which is not a directory", descendant.Path, change.Path)
+		if before.Kind == Directory && after.Kind != Directory {
+			for descendant := range t.Descendants(after.Path) {
+				return apierror.New(apierror.InvalidArgument, "%q is below %q, which is not a directory", descendant.Path, after.Path)
 			}
 		}
 	}

@@ -84,14 +84,14 @@ func TestSmallChangeSharesTheTree(t *testing.T) {
 	require.Less(t, allocationCount, 1000.0)
 }
 
-func TestValidateChanges(t *testing.T) {
+func TestValidateSince(t *testing.T) {
 	base := Tree{}.Apply([]Entry{{Path: "d", Kind: Directory}, {Path: "d/f", Kind: File}})
 	for _, change := range []Entry{{Path: "d"}, {Path: "d", Kind: File}, {Path: "d/f/g", Kind: File}, {Path: "x/y", Kind: File}} {
 		changes := []Entry{change}
-		require.Error(t, base.Apply(changes).ValidateChanges(changes), change.Path)
+		require.Error(t, base.Apply(changes).ValidateSince(base), change.Path)
 	}
 	changes := []Entry{{Path: "d", Kind: File}, {Path: "d/f"}}
-	require.NoError(t, base.Apply(changes).ValidateChanges(changes))
+	require.NoError(t, base.Apply(changes).ValidateSince(base))
 }
 
 func TestValidatePath(t *testing.T) {

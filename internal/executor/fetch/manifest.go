@@ -115,7 +115,7 @@ func (o *operation) readFromPeers(ctx context.Context, generation manifest.Gener
 		}
 		sent := tree.Apply(changes)
 		// The digest is a sum, which detects accidents but is not hard to forge.
-		if err := sent.ValidateChanges(changes); err != nil {
+		if err := sent.ValidateSince(tree); err != nil {
 			return err
 		}
 		if sentGeneration == o.request.Generation {

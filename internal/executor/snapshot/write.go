@@ -53,7 +53,7 @@ func (w *writer) writeRoot(ctx context.Context, root int) error {
 		}
 	}
 	tree := w.spec.Base.Tree().Apply(w.spec.Changes)
-	if err := tree.ValidateChanges(w.spec.Changes); err != nil {
+	if err := tree.ValidateSince(w.spec.Base.Tree()); err != nil {
 		return err
 	}
 	w.layer, _ = NewLayer(w.from, tree)

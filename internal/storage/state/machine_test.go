@@ -292,7 +292,7 @@ func checkWorkspaces(c *statetest.Cluster) {
 		log, err := c.GetView().ReadLog(&pb.ReadLogRequest{Workspace: workspace.Name, Limit: 1})
 		require.NoError(c.T, err)
 		tree := manifest.Tree{}.Apply(entries)
-		require.NoError(c.T, tree.ValidateChanges(entries))
+		require.NoError(c.T, tree.ValidateSince(manifest.Tree{}))
 		require.Equal(c.T, tree.Digest(), manifest.Digest(log.Generations[0].Digest))
 	}
 }

@@ -94,7 +94,7 @@ func (m *model) judge(commit *modelCommit) (effective []manifest.Entry, stalePat
 			stalePaths = append(stalePaths, string(precondition.Path))
 		}
 	}
-	return effective, stalePaths, len(stalePaths) == 0 && head.Apply(effective).ValidateChanges(effective) == nil
+	return effective, stalePaths, len(stalePaths) == 0 && head.Apply(effective).ValidateSince(head) == nil
 }
 
 func (m *model) checkResult(commit *modelCommit, result *pb.Result) {

@@ -156,6 +156,16 @@ func (v *View) GetInlineChunk(workspaceID id.Workspace, hash chunk.Hash) (_ []by
 	return v.getInlineChunk(workspaceID.Bytes(), hash[:]), nil
 }
 
+// ListInlineHashes returns the set of the workspace's inline chunks, which compaction keeps small.
+func (v *View) ListInlineHashes(workspaceID id.Workspace) (_ map[chunk.Hash]bool, err error) {
+	defer catchFailure(&err)
+	hashes := map[chunk.Hash]bool{}
+	for hash := range v.scan(makeKey(tableInlineChunk, workspaceID.Bytes()), nil) {
+		hashes[chunk.Hash(hash)] = true
+	}
+	return hashes, nil
+}
+
 func (s *store) getInlineChunk(workspaceID, hash []byte) []byte {
 	if value := s.get(makeKey(tableInlineChunk, workspaceID, hash)); value != nil {
 		return value[8:]

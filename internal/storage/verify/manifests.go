@@ -37,32 +37,25 @@ func readSnapshot(ctx context.Context, view *state.View, workspaceID id.Workspac
 	var tree manifest.Tree
 	var previous uint64
 	err := view.VisitGenerations(workspaceID, func(info *pb.GenerationInfo) error {
-		var changes []manifest.Entry
+		before := tree
 		request := &pb.ReadManifestRequest{WorkspaceId: workspaceID.Bytes(), FromGeneration: previous, ToGeneration: info.GetGeneration()}
 		err := view.ReadManifest(request, func(page *pb.ManifestPage) error {
+			changes := make([]manifest.Entry, 0, len(page.GetEntries()))
 			for _, message := range page.GetEntries() {
 				if entry, err := manifest.FromProto(message); err != nil {
 					snapshot.reportGeneration(info, err)
 				} else {
 					changes = append(changes, entry)
+					snapshot.addChunks(info.GetGeneration(), entry, subset)
 				}
 			}
+			tree = tree.Apply(changes)
 			return ctx.Err()
 		})
-		if err != nil {
-			return err
+		if previous = info.GetGeneration(); err == nil {
+			snapshot.reportGeneration(info, cmp.Or(tree.ValidateSince(before), compareTotals(tree, info)))
 		}
-		tree, previous = tree.Apply(changes), info.GetGeneration()
-		snapshot.reportGeneration(info, cmp.Or(tree.ValidateChanges(changes), compareTotals(tree, info)))
-		for _, entry := range changes {
-			for _, ref := range entry.AllChunks() {
-				_, isListed := snapshot.packedChunks[ref]
-				if _, isInSubset := subset[ref]; !isListed && (subset == nil || isInSubset) {
-					snapshot.packedChunks[ref] = chunkUse{generation: previous, path: entry.Path}
-				}
-			}
-		}
-		return nil
+		return err
 	})
 	if err == nil {
 		err = snapshot.checkInlineChunks(view, workspaceID)
@@ -71,6 +64,15 @@ func readSnapshot(ctx context.Context, view *state.View, workspaceID id.Workspac
 		snapshot.packs, err = view.ListWorkspacePacks(workspaceID)
 	}
 	return snapshot, err
+}
+
+func (s *workspaceSnapshot) addChunks(generation uint64, entry manifest.Entry, subset chunkUses) {
+	for _, ref := range entry.AllChunks() {
+		_, isListed := s.packedChunks[ref]
+		if _, isInSubset := subset[ref]; !isListed && (subset == nil || isInSubset) {
+			s.packedChunks[ref] = chunkUse{generation: generation, path: entry.Path}
+		}
+	}
 }
 
 func (s *workspaceSnapshot) reportGeneration(info *pb.GenerationInfo, err error) {
@@ -90,13 +92,17 @@ func compareTotals(tree manifest.Tree, info *pb.GenerationInfo) error {
 
 // checkInlineChunks verifies the inline chunks among packedChunks, and removes them from it.
 func (s *workspaceSnapshot) checkInlineChunks(view *state.View, workspaceID id.Workspace) error {
+	isInline, err := view.ListInlineHashes(workspaceID)
+	if err != nil {
+		return err
+	}
 	for ref, use := range s.packedChunks {
+		if !isInline[ref.Hash] {
+			continue
+		}
 		encoded, err := view.GetInlineChunk(workspaceID, ref.Hash)
 		if err != nil {
 			return err
-		}
-		if encoded == nil {
-			continue
 		}
 		delete(s.packedChunks, ref)
 		_, data, err := chunk.DecodeVerified(ref.Hash[:], encoded)
