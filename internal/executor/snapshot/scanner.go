@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,9 @@ import (
 
 // busyTimeout is how long an operation is retried, after its first attempt, before it fails as busy.
 const busyTimeout = 300 * time.Millisecond
+
+// maxUncheckedHashBytes is how much a capture hashes before it knows that the result is within the limits.
+const maxUncheckedHashBytes = 4 << 30
 
 var hashedBytesTotal = metrics.Factory.NewCounter(prometheus.CounterOpts{
 	Name: "snapws_capture_hashed_bytes_total",
@@ -146,10 +150,20 @@ func (s *Scanner) Check(ctx context.Context, options CaptureOptions, check func(
 }
 
 func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, error) {
-	root, err := s.walk(w, options, nil)
+	resolve := func(root *node) (*resolver, manifest.Tree, error) {
+		r := &resolver{workers: w, base: s.baseTree, saved: options.Saved}
+		tree, err := r.resolveRoot(root, s.IsUpper)
+		return r, tree, err
+	}
+	root, isHashed, err := s.walk(w, options, nil, maxUncheckedHashBytes)
+	if err == nil && !isHashed {
+		if _, _, err = resolve(root); err == nil {
+			root, _, err = s.walk(w, options, root, math.MaxInt64)
+		}
+	}
 	if err == nil && !options.SinglePass {
 		first := root
-		if root, err = s.walk(w, options, first); err == nil {
+		if root, _, err = s.walk(w, options, first, math.MaxInt64); err == nil {
 			if path, found := findDifference(first, root, options.AllowOpenFiles); found {
 				err = changedError{path}
 			}
@@ -158,8 +172,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	if err != nil {
 		return nil, err
 	}
-	resolver := resolver{workers: w, base: s.baseTree, saved: options.Saved}
-	tree, err := resolver.resolveRoot(root, s.IsUpper)
+	resolver, tree, err := resolve(root)
 	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
 		err = s.checkClosed(w, root, tree, options.Saved)
 	}
@@ -173,17 +186,18 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	return &Capture{Tree: tree, Skipped: resolver.skipped, scanner: s, root: root, directory: os.NewFile(uintptr(directory), "capture")}, nil
 }
 
-// walk makes one pass and updates the stat cache, also from a pass that failed.
-func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node) (*node, error) {
+// walk makes one pass and updates the stat cache, also from a pass that failed. isHashed says that hashBudget sufficed.
+func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashBudget int64) (root *node, isHashed bool, err error) {
 	pass := walker{Scanner: s, workers: w, options: options}
-	root := &node{}
-	err := pass.walkNode(s.Root, ".", "", root, previous)
+	pass.hashBudget.Store(hashBudget)
+	root = &node{}
+	err = pass.walkNode(s.Root, ".", "", root, previous)
 	isStale := err == nil && int64(len(s.cache)) > 2*pass.nodeCount.Load()
 	if isStale {
 		clear(s.cache)
 	}
 	s.addToCache(root, isStale)
-	return root, err
+	return root, pass.hashBudget.Load() >= 0, err
 }
 
 func (s *Scanner) addToCache(n *node, includeCached bool) {

@@ -69,6 +69,8 @@ type walker struct {
 	options   CaptureOptions
 	nodeCount atomic.Int64
 	byteCount atomic.Int64
+	// hashBudget counts down the bytes that the pass may hash. Once it is negative, files get zero hashes.
+	hashBudget atomic.Int64
 }
 
 // walkNode fills n with what is at name in parent. previous is the same path in the preceding pass, or nil.
@@ -221,7 +223,9 @@ func (w *walker) readFile(file int, n *node) error {
 	}
 	n.isOpen = isOpenForWriting(file)
 	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
-	n.chunks = entry.Chunks
+	if n.chunks = entry.Chunks; w.hashBudget.Add(-entry.Size) < 0 {
+		return nil
+	}
 	var isTruncated atomic.Bool
 	err := w.forEach(len(entry.Chunks), func(index int) error {
 		buffer := chunkBuffers.Get().(*[chunk.MaxSize]byte)
