@@ -74,6 +74,7 @@ type service struct {
 	backend        snapshot.Backend
 	store          *mountstore.Store
 	session        *session.Session
+	packs          *packclient.Client
 	writer         *writeback.Writer
 
 	// workspaceIDs only suggests which cached manifest to catch up from. Storage says what a name means.
@@ -130,7 +131,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if s.storage, err = storageclient.New(self, httpClient); err != nil {
 		return err
 	}
-	packs := packclient.New(httpClient, s.storage, self.Zone)
+	s.packs = packclient.New(httpClient, s.storage, self.Zone)
 	peerAddress := config.AdvertiseAddress
 	if peerAddress == "" {
 		peerAddress = findPeerAddress(peerListener, s.storage.GetMembership())
@@ -140,7 +141,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	if s.fetcher, err = fetch.Open(fetch.Config{
 		Directory: filepath.Join(s.dataDirectory, "cache"), SizeLimit: config.CacheSize, Identity: self,
-		AdvertiseAddress: peerAddress, PreferPeers: config.PreferPeers, UploadRateLimit: config.PeerUploadRate, PeerTimeout: config.PeerTimeout, Storage: s.storage, Packs: packs,
+		AdvertiseAddress: peerAddress, PreferPeers: config.PreferPeers, UploadRateLimit: config.PeerUploadRate, PeerTimeout: config.PeerTimeout, Storage: s.storage, Packs: s.packs,
 	}); err != nil {
 		return err
 	}
@@ -151,7 +152,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, s.backend.Close()) }()
 	s.fetcher.OnSegmentRetired(s.backend.RetireSegment)
 	s.session = session.New(s.storage, s.store.Sync)
-	s.writer = writeback.New(s.storage, packs, s.fetcher, s.session, s.store)
+	s.writer = writeback.New(s.storage, s.packs, s.fetcher, s.session, s.store)
 	if err := s.loadMounts(); err != nil {
 		return err
 	}

@@ -2,11 +2,16 @@ package executor
 
 import (
 	"archive/tar"
-	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"iter"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	pool "github.com/libp2p/go-buffer-pool"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/manifest"
@@ -15,11 +20,19 @@ import (
 )
 
 const (
-	// exportWindowBytes is how much of a workspace an export reads at a time. It bypasses the cache, so any size fits.
-	exportWindowBytes    = 32 << 20
+	// An export builds its tar stream in windows, several at once. It bypasses the cache, so any size fits.
+	exportWindowBytes    = 8 << 20
+	maxExportWindows     = 6
 	exportMessageBytes   = 256 << 10
 	maxConcurrentExports = 8
+	tarBlockBytes        = 512
 )
+
+// exportPiece is a chunk of an entry, or the entry itself if it has none. The first piece includes the header.
+type exportPiece struct {
+	entry manifest.Entry
+	index int
+}
 
 func (s *service) Export(ctx context.Context, request *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
 	if err := s.exports.Acquire(ctx, 1); err != nil {
@@ -35,41 +48,92 @@ func (s *service) Export(ctx context.Context, request *pb.ExportRequest, stream 
 	if err != nil {
 		return err
 	}
-	var unread []chunk.Ref
-	for entry := range tree.All() {
-		for _, ref := range entry.AllChunks() {
-			unread = append(unread, ref)
-		}
-	}
 	progress.From(ctx).Begin("export", tree.TotalBytes())
-	output := bufio.NewWriterSize(exportWriter{stream}, exportMessageBytes)
-	archive := tar.NewWriter(output)
-	var window map[chunk.Hash][]byte
-	for entry := range tree.All() {
-		if err := archive.WriteHeader(newTarHeader(entry, p.result.GetGeneration().GetTimeNs())); err != nil {
-			return err
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxExportWindows)
+	previousSent := make(chan struct{})
+	close(previousSent)
+	for pieces := range planExportWindows(tree) {
+		if groupContext.Err() != nil {
+			break
 		}
-		for _, hash := range entry.Chunks {
-			if window[hash] == nil {
-				count := 0
-				for byteCount := 0; count < len(unread) && byteCount < exportWindowBytes; count++ {
-					byteCount += unread[count].Size
-				}
-				if window, err = s.writer.ReadChunks(ctx, p.request.WorkspaceID, p.request.MinIndex, unread[:count]); err != nil {
+		previous, sent := previousSent, make(chan struct{})
+		previousSent = sent
+		group.Go(func() error {
+			buffer := pool.Get(exportWindowBytes)
+			defer pool.Put(buffer)
+			window, err := s.buildExportWindow(groupContext, p, pieces, buffer[:0])
+			if err != nil {
+				return err
+			}
+			select {
+			case <-previous:
+			case <-groupContext.Done():
+				return groupContext.Err()
+			}
+			for data := range slices.Chunk(window, exportMessageBytes) {
+				if err := stream.Send(&pb.ExportResponse{Data: data}); err != nil {
 					return err
 				}
 			}
-			if _, err := archive.Write(window[hash]); err != nil {
-				return err
-			}
-			progress.From(ctx).Add(int64(len(window[hash])))
-			unread = unread[1:]
-		}
+			close(sent)
+			return nil
+		})
 	}
-	if err := archive.Close(); err != nil {
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	return output.Flush()
+	return stream.Send(&pb.ExportResponse{Data: make([]byte, 2*tarBlockBytes)}) // The end of an archive.
+}
+
+// planExportWindows cuts the pieces of tree into runs whose part of the tar stream fits exportWindowBytes.
+func planExportWindows(tree manifest.Tree) iter.Seq[[]exportPiece] {
+	return func(yield func([]exportPiece) bool) {
+		var pieces []exportPiece
+		byteCount := 0
+		for entry := range tree.All() {
+			// A header, a PAX header, its records and the padding of the content.
+			byteCount += 4*tarBlockBytes + len(entry.Path) + len(entry.Target)
+			for index := range max(len(entry.Chunks), 1) {
+				if pieces = append(pieces, exportPiece{entry, index}); index < len(entry.Chunks) {
+					byteCount += entry.GetChunk(index).Size
+				}
+				if byteCount > exportWindowBytes-2*chunk.MaxSize {
+					if !yield(pieces) {
+						return
+					}
+					pieces, byteCount = nil, 0
+				}
+			}
+		}
+		yield(pieces)
+	}
+}
+
+// buildExportWindow appends the tar form of pieces to window. It lays out the headers first, and then reads each chunk into its positions.
+func (s *service) buildExportWindow(ctx context.Context, p *pin, pieces []exportPiece, window []byte) ([]byte, error) {
+	refs, offsets := make([]chunk.Ref, 0, len(pieces)), make(map[chunk.Hash][]int, len(pieces))
+	for _, piece := range pieces {
+		if piece.index == 0 {
+			output := bytes.NewBuffer(window)
+			if err := tar.NewWriter(output).WriteHeader(newTarHeader(piece.entry, p.result.GetGeneration().GetTimeNs())); err != nil {
+				return nil, err
+			}
+			window = output.Bytes()
+		}
+		if piece.index < len(piece.entry.Chunks) {
+			ref := piece.entry.GetChunk(piece.index)
+			refs, offsets[ref.Hash] = append(refs, ref), append(offsets[ref.Hash], len(window))
+			window = slices.Grow(window, ref.Size)[:len(window)+ref.Size]
+			window = append(window, make([]byte, -ref.Size&(tarBlockBytes-1))...) // Only the last chunk of a file needs padding.
+		}
+	}
+	return window, s.packs.ReadChunks(ctx, p.request.WorkspaceID, p.request.MinIndex, refs, func(hash chunk.Hash, data []byte) error {
+		for _, offset := range offsets[hash] {
+			progress.From(ctx).Add(int64(copy(window[offset:], data)))
+		}
+		return nil
+	})
 }
 
 // newTarHeader uses PAX, which keeps nanoseconds and long names. Directories get directoryNanos, since they store no time.
@@ -82,12 +146,4 @@ func newTarHeader(entry manifest.Entry, directoryNanos int64) *tar.Header {
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, entry.Target, 0o777
 	}
 	return header
-}
-
-type exportWriter struct {
-	stream *connect.ServerStream[pb.ExportResponse]
-}
-
-func (w exportWriter) Write(data []byte) (int, error) {
-	return len(data), w.stream.Send(&pb.ExportResponse{Data: data})
 }

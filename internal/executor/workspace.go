@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/session"
@@ -130,18 +131,17 @@ func (s *service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffRe
 	if err != nil {
 		return nil, err
 	}
-	page, err := s.storage.ReadManifest(ctx, &pb.ReadManifestRequest{WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration()})
-	if err != nil {
-		return nil, err
-	}
-	if len(page.GetExisted()) != len(page.GetEntries()) {
-		return nil, errors.New("storage sent a difference whose lists have different lengths")
-	}
-	response := &pb.DiffResponse{}
-	for index, entry := range page.GetEntries() {
-		response.Changes = append(response.Changes, writeback.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
-	}
-	return response, nil
+	read := &pb.ReadManifestRequest{WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration()}
+	pages, err := storageclient.ConvertManifest(ctx, s.storage, read, func(page *pb.ManifestPage) (changes []*pb.PathChange, err error) {
+		if len(page.GetExisted()) != len(page.GetEntries()) {
+			return nil, errors.New("storage sent a difference whose lists have different lengths")
+		}
+		for index, entry := range page.GetEntries() {
+			changes = append(changes, writeback.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
+		}
+		return changes, nil
+	})
+	return &pb.DiffResponse{Changes: slices.Concat(pages...)}, err
 }
 
 func (s *service) Collect(ctx context.Context, request *pb.CollectRequest) (*pb.CollectResponse, error) {

@@ -98,24 +98,36 @@ func readOnce[T any](ctx context.Context, c *Client, progressed <-chan struct{},
 
 // ReadManifest returns all pages of a manifest or a difference, joined.
 func (c *Client) ReadManifest(ctx context.Context, request *pb.ReadManifestRequest) (*pb.ManifestPage, error) {
+	pages, err := ConvertManifest(ctx, c, request, func(page *pb.ManifestPage) (*pb.ManifestPage, error) { return page, nil })
+	joined := &pb.ManifestPage{}
+	for _, page := range pages {
+		joined.Entries = append(joined.Entries, page.GetEntries()...)
+		joined.Existed = append(joined.Existed, page.GetExisted()...)
+		joined.InlineChunks = append(joined.InlineChunks, page.GetInlineChunks()...)
+	}
+	return joined, err
+}
+
+// ConvertManifest returns the pages of a manifest or a difference, each converted as it arrives. convert may run concurrently with itself.
+func ConvertManifest[T any](ctx context.Context, c *Client, request *pb.ReadManifestRequest, convert func(*pb.ManifestPage) (T, error)) ([]T, error) {
 	progressed := make(chan struct{}, 1)
-	return readWithProgress(ctx, c, progressed, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ManifestPage, error) {
+	return readWithProgress(ctx, c, progressed, func(ctx context.Context, api pbconnect.StorageServiceClient) (pages []T, err error) {
 		stream, err := api.ReadManifest(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		defer stream.Close()
-		joined := &pb.ManifestPage{}
 		for stream.Receive() {
-			page := stream.Msg()
-			joined.Entries = append(joined.Entries, page.GetEntries()...)
-			joined.Existed = append(joined.Existed, page.GetExisted()...)
-			joined.InlineChunks = append(joined.InlineChunks, page.GetInlineChunks()...)
+			page, err := convert(stream.Msg())
+			if err != nil {
+				return nil, err
+			}
+			pages = append(pages, page)
 			select {
 			case progressed <- struct{}{}:
 			default:
 			}
 		}
-		return joined, stream.Err()
+		return pages, stream.Err()
 	})
 }

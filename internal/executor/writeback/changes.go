@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
@@ -218,7 +219,14 @@ func (l *Ledger) readStored(ctx context.Context, entry manifest.Entry, minIndex 
 			missing = append(missing, ref)
 		}
 	}
-	fetched, err := l.ReadChunks(ctx, l.workspaceID, minIndex, missing)
+	var mutex sync.Mutex
+	fetched := make(map[chunk.Hash][]byte, len(missing))
+	err := l.packs.ReadChunks(ctx, l.workspaceID, minIndex, missing, func(hash chunk.Hash, data []byte) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		fetched[hash] = slices.Clone(data)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}

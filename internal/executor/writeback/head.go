@@ -7,6 +7,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -81,19 +82,17 @@ func (h *headReading) add(response *pb.ReadEntriesResponse) error {
 	return nil
 }
 
-// readChanges returns the entries that turn one generation into another.
-func (w *Writer) readChanges(ctx context.Context, request *pb.ReadManifestRequest) ([]manifest.Entry, error) {
-	page, err := w.storage.ReadManifest(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	entries := make([]manifest.Entry, len(page.GetEntries()))
-	for index, message := range page.GetEntries() {
-		if entries[index], err = manifest.FromProto(message); err != nil {
-			return nil, err
+// readChanges returns the entries that turn one generation into another, in pages.
+func (w *Writer) readChanges(ctx context.Context, request *pb.ReadManifestRequest) ([][]manifest.Entry, error) {
+	return storageclient.ConvertManifest(ctx, w.storage, request, func(page *pb.ManifestPage) (entries []manifest.Entry, err error) {
+		entries = make([]manifest.Entry, len(page.GetEntries()))
+		for index, message := range page.GetEntries() {
+			if entries[index], err = manifest.FromProto(message); err != nil {
+				return nil, err
+			}
 		}
-	}
-	return entries, nil
+		return entries, nil
+	})
 }
 
 // newUnresolvedError describes the conflicts that a merger left. It fails if it cannot read who changed them.

@@ -14,7 +14,7 @@ import (
 // Import creates a workspace. create lacks the ID and the payload. With a nil captureContent the workspace is empty.
 func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, requestKey string, captureContent CaptureFunc) (*pb.CreateResponse, error) {
 	if captureContent == nil {
-		return w.publishTree(ctx, create, requestKey, manifest.Tree{}, nil)
+		return w.publishTree(ctx, create, requestKey, manifest.Tree{}, nil, nil)
 	}
 	if response, err := w.checkNewWorkspace(ctx, create, requestKey); response != nil || err != nil {
 		return response, err
@@ -24,7 +24,7 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 		return nil, err
 	}
 	defer capture.Close()
-	response, err := w.publishTree(ctx, create, requestKey, capture.Tree, capture.ReadChunk)
+	response, err := w.publishTree(ctx, create, requestKey, capture.Tree, capture.ReadChunk, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,8 @@ func (l *Ledger) CommitToFork(ctx context.Context, request *pb.CommitRequest, ca
 	for _, path := range skipped[len(capture.Skipped):] {
 		excluded = append(excluded, manifest.Entry{Path: string(path.GetPath())})
 	}
-	created, err := l.publishTree(ctx, create, request.GetRequestKey(), capture.Tree.Apply(excluded), capture.ReadChunk)
+	tree := capture.Tree.Apply(excluded)
+	created, err := l.publishTree(ctx, create, request.GetRequestKey(), tree, capture.ReadChunk, l.newPackSharing(tree))
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +83,8 @@ func (w *Writer) checkNewWorkspace(ctx context.Context, create *pb.CreateWorkspa
 	return nil, apierror.New(apierror.AlreadyExists, "workspace %q already exists", create.GetName())
 }
 
-func (w *Writer) publishTree(ctx context.Context, create *pb.CreateWorkspace, requestKey string, tree manifest.Tree, read snapshot.ChunkReader) (*pb.CreateResponse, error) {
+// publishTree uses sharing, which may be nil, only for its first attempt.
+func (w *Writer) publishTree(ctx context.Context, create *pb.CreateWorkspace, requestKey string, tree manifest.Tree, read snapshot.ChunkReader, sharing *packSharing) (*pb.CreateResponse, error) {
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return nil, err
 	}
@@ -90,6 +92,7 @@ func (w *Writer) publishTree(ctx context.Context, create *pb.CreateWorkspace, re
 	return retryExpired(func() (*pb.CreateResponse, error) {
 		u := w.newUploader(id.New[id.Workspace](), nil)
 		defer u.releaseStage()
+		u.sharing, sharing = sharing, nil
 		var err error
 		create.WorkspaceId, u.expectedBytes = u.workspaceID.Bytes(), tree.TotalBytes()
 		if create.Payload, err = u.buildPayload(ctx, writes, read); err != nil {

@@ -2,8 +2,10 @@ package writeback
 
 import (
 	"context"
+	"errors"
 	"iter"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -118,19 +120,20 @@ func (l *Ledger) finishPending(result *pb.Result, isReported bool) (*pb.CommitOu
 // savePendingPages saves the paths in the pages of an accepted commit. The commit stays
 // pending meanwhile, so after a crash or a failure this is repeated.
 func (l *Ledger) savePendingPages(generation uint64) error {
+	var writes errgroup.Group
+	writes.SetLimit(1)
 	for index := range l.state.GetPending().GetPageCount() {
 		page, err := l.store.GetPendingPage(l.mountID, index)
 		if err == nil {
-			err = l.store.Apply(l.mountID, mountstore.Update{SavedPaths: advanceBases(page, generation)}, mountstore.Deferred)
-		}
-		if err == nil {
+			update := mountstore.Update{SavedPaths: advanceBases(page, generation)}
+			writes.Go(func() error { return l.store.Apply(l.mountID, update, mountstore.Deferred) })
 			err = l.addSaved(page)
 		}
 		if err != nil {
-			return err
+			return errors.Join(err, writes.Wait())
 		}
 	}
-	return nil
+	return writes.Wait()
 }
 
 // advanceBases makes generation the base of the paths that storage took verbatim, and returns savedPaths.

@@ -3,7 +3,6 @@ package writeback
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/id"
@@ -60,13 +59,19 @@ func (w *Writer) attemptRestore(ctx context.Context, request *pb.RestoreRequest,
 		return nil, MarkUnapplied(err)
 	}
 	headGeneration := opened.GetGeneration().GetGeneration()
-	entries, err := w.readChanges(ctx, &pb.ReadManifestRequest{MinIndex: opened.GetIndex(), WorkspaceId: workspaceID.Bytes(), FromGeneration: headGeneration, ToGeneration: request.GetGeneration()})
+	pages, err := w.readChanges(ctx, &pb.ReadManifestRequest{MinIndex: opened.GetIndex(), WorkspaceId: workspaceID.Bytes(), FromGeneration: headGeneration, ToGeneration: request.GetGeneration()})
 	if err != nil {
 		return nil, err
 	}
-	writes := convertAll(slices.Values(entries), func(entry manifest.Entry) write {
-		return write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: source{manifest.Generation(request.GetGeneration()), entry.Path}}
-	})
+	writes := func(yield func(write) bool) {
+		for _, page := range pages {
+			for _, entry := range page {
+				if !yield(write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: source{manifest.Generation(request.GetGeneration()), entry.Path}}) {
+					return
+				}
+			}
+		}
+	}
 	u := w.newUploader(workspaceID, mountID.Bytes())
 	defer u.releaseStage()
 	if commit.Payload, err = u.buildPayload(ctx, writes, nil); err != nil {

@@ -155,7 +155,7 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		if err != nil {
 			return nil, markHeadMoved(err)
 		}
-		tree = l.base.Tree().Apply(upstream)
+		tree = l.base.Tree().Apply(slices.Concat(upstream...))
 	}
 	entries := make([]manifest.Entry, 0, len(head.entries))
 	for _, path := range sortKeys(head.entries) {

@@ -1,11 +1,9 @@
 package writeback
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +33,7 @@ type uploader struct {
 	sources map[chunk.Hash]source
 	// expectedBytes is the size of the chunks that have no source, with repetitions.
 	expectedBytes int64
+	sharing       *packSharing
 
 	encoded map[chunk.Hash][]byte
 	// uploaded also has the chunks whose upload is only planned.
@@ -88,7 +87,7 @@ func (u *uploader) buildPayload(ctx context.Context, writes iter.Seq[write], rea
 
 // completeDirect adds the missing chunks to the only part of a delta, inline if they fit.
 func (u *uploader) completeDirect(ctx context.Context, p *part, read snapshot.ChunkReader) error {
-	if p.missingBytes <= maxInlineCandidateBytes {
+	if u.sharing.sharePacks(ctx, p); p.missingBytes <= maxInlineCandidateBytes {
 		inline, err := u.encodeInline(ctx, p.missing, read)
 		if err != nil {
 			return err
@@ -204,6 +203,7 @@ func (u *uploader) stageParts(ctx context.Context, first *part, nextPart func() 
 	group.Go(func() error {
 		defer close(parts)
 		for p := first; p != nil; p, _ = nextPart() {
+			u.sharing.sharePacks(ctx, p)
 			u.startUpload(ctx, group, p, read)
 			select {
 			case parts <- p:
@@ -249,20 +249,4 @@ func (u *uploader) stagePart(ctx context.Context, payload *pb.Payload, p *part) 
 		packs, changes = nil, changes[count:]
 	}
 	return nil
-}
-
-// ReadChunks reads committed chunks from storage into memory.
-func (w *Writer) ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref) (map[chunk.Hash][]byte, error) {
-	if len(refs) == 0 {
-		return nil, nil
-	}
-	var mutex sync.Mutex
-	chunks := make(map[chunk.Hash][]byte, len(refs))
-	return chunks, w.packs.ReadChunks(ctx, workspaceID, minIndex, refs, func(hash chunk.Hash, data []byte) error {
-		data = bytes.Clone(data)
-		mutex.Lock()
-		defer mutex.Unlock()
-		chunks[hash] = data
-		return nil
-	})
 }
