@@ -36,7 +36,7 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	// A deposed leader's stale answer only costs the writer another attempt.
 	response, err := answerRead(ctx, s.replica, max(read.GetMinIndex(), 1), read, (*state.View).ReadEntries)
 	if err != nil {
-		s.reservations.Release(reservationID)
+		s.reservations.Withdraw(reservationID)
 	}
 	return response, err
 }

@@ -36,6 +36,7 @@ func (w *Writer) Reserve(ctx context.Context, read *pb.ReadEntriesRequest) (*Res
 	response, err := w.callReserve(ctx, request)
 	if err != nil {
 		if ctx.Err() != nil {
+			go r.sendRelease() // The turn may have come as the call ended.
 			err = apierror.New(apierror.Busy, "the call ended while it waited behind other writers of the same paths: %w", err)
 		}
 		return nil, nil, err
@@ -93,11 +94,15 @@ func (w *Writer) endReservation(reservationID []byte, wasStaged bool) {
 func (r *Reservation) Release() {
 	r.end.Do(func() {
 		r.stopRenewal()
-		ctx, cancel := context.WithTimeout(context.Background(), reservationReleaseTimeout)
-		defer cancel()
-		// After a failure the reservation times out.
-		_, _ = storageclient.CallLeader(ctx, r.writer.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (*pb.ReleaseReservationResponse, error) {
-			return client.ReleaseReservation(ctx, &pb.ReleaseReservationRequest{ReservationId: r.ID.Bytes()})
-		})
+		r.sendRelease()
+	})
+}
+
+func (r *Reservation) sendRelease() {
+	ctx, cancel := context.WithTimeout(context.Background(), reservationReleaseTimeout)
+	defer cancel()
+	// After a failure the reservation times out.
+	_, _ = storageclient.CallLeader(ctx, r.writer.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (*pb.ReleaseReservationResponse, error) {
+		return client.ReleaseReservation(ctx, &pb.ReleaseReservationRequest{ReservationId: r.ID.Bytes()})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -51,11 +52,14 @@ type Queue struct {
 	mutex        sync.Mutex
 	locks        lockTable
 	reservations map[id.Reservation]*reservation
+	// released keeps a renewal that was overtaken by its release from queueing again, with nobody to end it.
+	released *simplelru.LRU[id.Reservation, struct{}]
 }
 
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
-	return &Queue{locks: lockTable{}, reservations: map[id.Reservation]*reservation{}}
+	released, _ := simplelru.NewLRU[id.Reservation, struct{}](maxReservations, nil) // It fails only for a size below 1.
+	return &Queue{locks: lockTable{}, reservations: map[id.Reservation]*reservation{}, released: released}
 }
 
 // Reserve waits until all paths are reserved for session. For a reservation that is held already, it renews it.
@@ -63,6 +67,10 @@ func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, sessi
 	q.mutex.Lock()
 	current := q.reservations[reservationID]
 	if current == nil {
+		if q.released.Contains(reservationID) {
+			q.mutex.Unlock()
+			return apierror.New(apierror.NotFound, "reservation %s was released", reservationID)
+		}
 		if len(q.reservations) >= maxReservations {
 			q.mutex.Unlock()
 			return apierror.New(apierror.Busy, "%d writers are queued already", maxReservations)
@@ -132,8 +140,16 @@ func (q *Queue) remove(reservationID id.Reservation) {
 	q.locks.remove(removed.ticket)
 }
 
-// Release ends a reservation, if it exists.
+// Release ends a reservation for good, also one whose request has not arrived yet.
 func (q *Queue) Release(reservationID id.Reservation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.released.Add(reservationID, struct{}{})
+	q.remove(reservationID)
+}
+
+// Withdraw ends a reservation whose holder may ask for it again.
+func (q *Queue) Withdraw(reservationID id.Reservation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.remove(reservationID)

@@ -116,3 +116,19 @@ func TestCommitsRespectReservations(t *testing.T) {
 		require.NoError(t, <-next.result)
 	})
 }
+
+func TestRenewalAfterTheReleaseReservesNothing(t *testing.T) {
+	runWithQueue(t, func(t *testing.T, queue *Queue) {
+		released, committed, withdrawn := startWriter(t, queue, "a", "x"), startWriter(t, queue, "a", "y"), startWriter(t, queue, "a", "z")
+		queue.Release(released.id)
+		finish, err := queue.AdmitCommit(t.Context(), committed.id, workspace, []string{"y"}, nil)
+		require.NoError(t, err)
+		finish()
+		for _, ended := range []writer{released, committed} {
+			require.True(t, apierror.HasCode(queue.Reserve(t.Context(), ended.id, "a", workspace, []string{"x", "y"}), apierror.NotFound))
+		}
+		require.True(t, startWriter(t, queue, "b", "x", "y").isAnswered())
+		queue.Withdraw(withdrawn.id)
+		require.NoError(t, queue.Reserve(t.Context(), withdrawn.id, "a", workspace, []string{"z"}))
+	})
+}
