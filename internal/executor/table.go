@@ -40,18 +40,19 @@ type instance struct {
 
 const copyBackend = "copy"
 
-// copiedBase is the base of a mount that has its own copy of every file, which later damage to the cache cannot reach.
-type copiedBase struct{ *fetch.View }
+// verifiedBase is the base of a mount that damage to the cache cannot reach. The copy
+// backend has its own copy of every file, and a lazy mount verifies each chunk that it serves.
+type verifiedBase struct{ *fetch.View }
 
-func (copiedBase) CheckIntegrity() error { return nil }
+func (verifiedBase) CheckIntegrity() error { return nil }
 
 // getBase returns nil while the instance has no view.
 func (i *instance) getBase() writeback.Base {
 	switch {
 	case i.view == nil:
 		return nil
-	case i.record.GetBackend() == copyBackend:
-		return copiedBase{i.view}
+	case i.record.GetBackend() == copyBackend, i.record.GetLazy():
+		return verifiedBase{i.view}
 	default:
 		return i.view
 	}

@@ -184,18 +184,22 @@ func TestDamagedBaseCannotCommitItsBytes(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Overlay})
 	w := newWorkspace(t, cluster, "head -c 1000000 /dev/urandom > large")
-	r := w.mount(1, "")
+	r, lazy := w.mount(1, ""), w.mountWith(1, client.MountOptions{Lazy: true})
 	require.NoError(t, filepath.WalkDir(filepath.Join(cluster.Executors[1].DataDirectory, "cache"), func(path string, entry fs.DirEntry, err error) error {
 		if info, statErr := os.Stat(path); err == nil && statErr == nil && entry.Type().IsRegular() && info.Size() >= 1000000 {
 			runShell(t, "/", "dd if=/dev/zero bs=4096 count=100 conv=notrunc of="+path)
 		}
 		return err
 	}))
-	require.Contains(t, r.execute("cp large copy").failCommit(plain, client.ErrInternal).Message, "damaged")
+	require.Contains(t, r.execute("cp large copy").failCommit(plain, client.ErrUnavailable).Message, "damaged")
 	mounts, err := r.client.ListMounts(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, mounts[0].Problem, "damaged")
 	require.True(t, maps.Equal(w.mount(0, "").readFiles(), w.readHead()), "a new mount has the right bytes")
+
+	lazy.execute("tail -c +2 large > shifted").commit(plain)
+	head := w.readHead()
+	require.True(t, head["large"][1:] == head["shifted"], "a lazy mount serves only verified bytes") //nolint:testifylint // Equal would print megabytes.
 }
 
 func TestExpiredLeaseKeepsChanges(t *testing.T) {
