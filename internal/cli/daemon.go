@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -53,7 +55,7 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 			}
 		}
 		slog.Info("starting", "role", name, "version", getVersion(), "pid", os.Getpid())
-		if err := run(ctx); err != nil && (ctx.Err() == nil || !errors.Is(err, ctx.Err()) && !errors.Is(err, context.Cause(ctx))) {
+		if err := restartWhileDiskIsFull(ctx, run); err != nil && (ctx.Err() == nil || !errors.Is(err, ctx.Err()) && !errors.Is(err, context.Cause(ctx))) {
 			return err
 		}
 		slog.Info("stopped", "cause", context.Cause(ctx))
@@ -69,6 +71,22 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	addChoiceFlag(command, &logFormat, "log-format", "format of the log (default text)", "text", "json")
 	return command
+}
+
+// restartWhileDiskIsFull runs a node, and runs it again each time that it stops for lack of disk space.
+func restartWhileDiskIsFull(ctx context.Context, run func(context.Context) error) error {
+	for {
+		err := run(ctx)
+		if !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		slog.Error("the disk is full; the node starts when there is free space", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // isSetting excludes the flags that describe one invocation.

@@ -27,11 +27,16 @@ import (
 	"github.com/quillfern/snapws/internal/id"
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/pebblefs"
 	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/internal/transport"
 )
 
-const maxWorkspaceHints = 16384
+const (
+	maxWorkspaceHints = 16384
+	// diskReserveBytes lets an executor start and unmount after a run has filled its disk.
+	diskReserveBytes = 4 << 20
+)
 
 // Config configures an executor.
 type Config struct {
@@ -113,8 +118,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	s.mountDirectory = filepath.Join(s.dataDirectory, "mounts")
+	space := pebblefs.NewSpaceGuard(ctx, vfs.Default, s.dataDirectory, diskReserveBytes)
 	// The store comes first, because its lock keeps a second executor away from the other directories and the socket.
-	if s.store, err = mountstore.Open(vfs.Default, filepath.Join(s.dataDirectory, "state")); err != nil {
+	if s.store, err = mountstore.Open(space, filepath.Join(s.dataDirectory, "state")); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.store.Close()) }()
@@ -161,6 +167,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.storage.Run(ctx) })
 	group.Go(func() error { return s.fetcher.Run(ctx) })
+	group.Go(func() error { space.MaintainReserve(ctx); return nil })
 	group.Go(func() error { s.session.Run(ctx); return nil })
 	group.Go(func() error { return transport.Serve(ctx, peerListener, self, s.fetcher.Handler()) })
 	group.Go(func() error {

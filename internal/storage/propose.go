@@ -39,8 +39,11 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	}
 	command.Session, command.Rejection = sender.Name, nil
 	if err := s.checkContent(ctx, command); err != nil {
-		if apierror.From(err).Code.IsRetryable() {
+		if code := apierror.From(err).Code; code.IsRetryable() {
 			return nil, err
+		} else if code == apierror.Internal {
+			// It is a failure of this node, and no verdict on the command.
+			return nil, markUnavailable(err)
 		}
 		// An earlier attempt may have been applied, so only the log can refuse for good (I5).
 		command.Rejection = apierror.ToProto(err)
@@ -57,7 +60,8 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	}
 	countResult(string(operation.Name()), result)
 	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
-	response := &pb.ProposeResponse{Result: result}
+	configuration, _ := s.replica.GetNewestConfiguration()
+	response := &pb.ProposeResponse{Result: result, MembershipChangeIndex: configuration.GetPosition().GetIndex()}
 	if command.GetOpenMount() != nil && result.GetError() == nil {
 		response.CatchUp = s.readCatchUp(request, result)
 	}
@@ -86,7 +90,7 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 		return nil
 	}
 	if s.isDiskFull.Load() {
-		return apierror.New(apierror.NoSpace, "the disk of storage node %s is full", s.self.Name)
+		return s.newDiskFullError()
 	}
 	for _, inline := range delta.GetInlineChunks() {
 		if _, _, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData()); err != nil {
@@ -122,6 +126,8 @@ func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.R
 		return nil, s.newNotLeaderError()
 	case errors.Is(err, consensus.ErrOverloaded):
 		return nil, apierror.New(apierror.Busy, "%w", err)
+	case errors.Is(err, consensus.ErrDiskFull):
+		return nil, s.newDiskFullError()
 	case errors.Is(err, consensus.ErrTooLarge):
 		return nil, apierror.New(apierror.LimitExceeded, "%w", err)
 	default:

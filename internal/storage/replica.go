@@ -83,6 +83,8 @@ func (r *replica) ReadCatalog(read func(packstore.Catalog) error) error {
 
 // Submit proposes a command through the leader.
 func (r *replica) Submit(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	configuration, index := r.GetNewestConfiguration()
+	r.client.UpdateMembership(configuration.GetMembership(), index)
 	return r.client.Submit(ctx, command)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
@@ -93,7 +94,8 @@ func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 
 func (s *service) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	status := s.replica.Status()
-	member := redundancy.FindMember(status.Membership, s.replica.nodeID)
+	configuration, membershipIndex := s.replica.GetNewestConfiguration()
+	member := redundancy.FindMember(configuration.GetMembership(), s.replica.nodeID)
 	node := &pb.NodeStatus{
 		Name: s.self.Name, Zone: s.self.Zone, State: "ready",
 		Address: member.GetAddress(), AppliedIndex: status.AppliedIndex, MemberStatus: member.GetStatus(),
@@ -101,13 +103,17 @@ func (s *service) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.
 	if s.checkCaughtUp() != nil {
 		node.State = "recovering"
 	}
-	return &pb.GetNodeStatusResponse{Node: node, Membership: status.Membership, LeaderId: status.LeaderID, Term: status.Term, Clock: s.replica.GetClock()}, nil
+	return &pb.GetNodeStatusResponse{
+		Node: node, Membership: configuration.GetMembership(), MembershipIndex: membershipIndex, LeaderId: status.LeaderID, Term: status.Term, Clock: s.replica.GetClock(),
+	}, nil
 }
 
 func (s *service) checkCaughtUp() error {
 	switch status := s.replica.Status(); {
 	case status.IsRemoved:
 		return errors.New("this node was removed from the cluster")
+	case status.IsDiskFull:
+		return consensus.ErrDiskFull
 	case !status.IsRecovered:
 		return errors.New("the log is catching up")
 	case !s.packs.IsRepaired():

@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 
 	local := &replica{nodeID: members[index].GetId(), client: client}
 	// Open locks the data directory, so it comes before anything else writes there.
-	local.Node, err = consensus.Open(consensus.Config{
+	local.Node, err = consensus.Open(ctx, consensus.Config{
 		NodeID: local.nodeID, DataDirectory: config.DataDirectory, IdentityDirectory: config.IdentityDirectory,
 		InitialMembership: client.GetMembership(), StateMachine: state.NewMachine(), Client: httpClient,
 	})
@@ -116,6 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return api.collector.Run(ctx) })
 	group.Go(func() error { return client.Run(ctx) })
 	group.Go(func() error { return api.runLeaderDuties(ctx) })
+	group.Go(func() error { return api.monitorDisk(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, listener, self, mux) })
 	group.Go(func() error { return transport.ServeMetrics(ctx, config.MetricsAddress, api.checkReady) })
 	slog.Info("storage node started", "name", self.Name, "zone", self.Zone, "address", listener.Addr().String())

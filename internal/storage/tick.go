@@ -2,11 +2,8 @@ package storage
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -17,9 +14,6 @@ const (
 	leadershipCheckInterval = 100 * time.Millisecond
 	// maxElapsed is the most that one entry advances the log clock, so a paused leader expires no lease.
 	maxElapsed = 2 * tickInterval
-	// The free space below which the leader refuses new data, so that the log can still collect garbage.
-	minFreeBytes    = 256 << 20
-	minFreeFraction = 0.03
 )
 
 // clockSource measures the monotonic time between a leader's proposals.
@@ -53,9 +47,6 @@ func (s *service) runLeaderDuties(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if err := s.measureDisk(); err != nil {
-			return err
-		}
 		if !s.replica.Status().IsLeader {
 			s.reservations.Clear()
 			continue
@@ -68,16 +59,4 @@ func (s *service) runLeaderDuties(ctx context.Context) error {
 			isDue, lastTick = result.GetInProgress(), time.Now()
 		}
 	}
-}
-
-func (s *service) measureDisk() error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(s.config.DataDirectory, &disk); err != nil {
-		return fmt.Errorf("measure the free space of %q: %w", s.config.DataDirectory, err)
-	}
-	freeBytes, totalBytes := float64(disk.Bavail)*float64(disk.Bsize), float64(disk.Blocks)*float64(disk.Bsize)
-	s.isDiskFull.Store(freeBytes < min(minFreeBytes, minFreeFraction*totalBytes))
-	diskFreeBytes.Set(freeBytes)
-	diskSizeBytes.Set(totalBytes)
-	return nil
 }

@@ -3,6 +3,7 @@
 package storageclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -46,7 +47,7 @@ type Client struct {
 
 	mutex      sync.Mutex
 	membership *pb.Membership
-	// membershipIndex is the applied index of the node that reported membership.
+	// membershipIndex is a log index at which membership was current, or 0.
 	membershipIndex uint64
 	nodes           []*node
 	observedIndex   uint64
@@ -78,6 +79,21 @@ func (c *Client) setMembership(membership *pb.Membership) bool {
 	}
 	c.membership, c.nodes = membership, nodes
 	return changed
+}
+
+// UpdateMembership adopts a membership that was current at a log index, unless the client has a newer one.
+func (c *Client) UpdateMembership(membership *pb.Membership, index uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index <= c.membershipIndex || len(membership.GetMembers()) == 0 {
+		return
+	}
+	c.membershipIndex = index
+	if c.setMembership(membership) && c.self.Role == identity.Executor {
+		if err := identity.WriteMembership(c.self.Directory, membership); err != nil {
+			slog.Warn("cannot save the storage membership", "error", err)
+		}
+	}
 }
 
 // findNode requires the mutex.
@@ -150,17 +166,11 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	if err != nil {
 		return nil, err
 	}
+	// An older build reports its applied membership, and no index for it.
+	c.UpdateMembership(status.GetMembership(), cmp.Or(status.GetMembershipIndex(), status.GetNode().GetAppliedIndex()))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.clock = max(c.clock, status.GetClock())
-	if index := status.GetNode().GetAppliedIndex(); index > c.membershipIndex && len(status.GetMembership().GetMembers()) > 0 {
-		c.membershipIndex = index
-		if c.setMembership(status.GetMembership()) && c.self.Role == identity.Executor {
-			if err := identity.WriteMembership(c.self.Directory, c.membership); err != nil {
-				slog.Warn("cannot save the storage membership", "error", err)
-			}
-		}
-	}
 	if status.GetLeaderId() != 0 && status.GetTerm() >= c.leader.term {
 		c.leader.term = status.GetTerm()
 		c.leader.confirm(status.GetLeaderId())

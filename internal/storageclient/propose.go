@@ -58,7 +58,11 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 		result := response.GetResult()
 		c.mutex.Lock()
 		c.observedIndex, c.clock = max(c.observedIndex, result.GetIndex()), max(c.clock, result.GetClock())
+		isMembershipStale := response.GetMembershipChangeIndex() > c.membershipIndex
 		c.mutex.Unlock()
+		if isMembershipStale {
+			c.pollLeader(ctx, nil, minPollInterval)
+		}
 		if result.GetInProgress() {
 			continue
 		}

@@ -86,9 +86,11 @@ type ProposeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// OpenMount: the whole difference from cached_generation, if it is small. It saves a round trip.
-	CatchUp       *ManifestPage `protobuf:"bytes,2,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatchUp *ManifestPage `protobuf:"bytes,2,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// The log index of the last change of the membership. A client with an older one refreshes it.
+	MembershipChangeIndex uint64 `protobuf:"varint,3,opt,name=membership_change_index,json=membershipChangeIndex,proto3" json:"membership_change_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
@@ -133,6 +135,13 @@ func (x *ProposeResponse) GetCatchUp() *ManifestPage {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *ProposeResponse) GetMembershipChangeIndex() uint64 {
+	if x != nil {
+		return x.MembershipChangeIndex
+	}
+	return 0
 }
 
 type ReserveRequest struct {
@@ -1325,14 +1334,16 @@ func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetNodeStatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *NodeStatus            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Membership    *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	LeaderId      uint64                 `protobuf:"varint,3,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Clock         int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       *NodeStatus            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Membership *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	LeaderId   uint64                 `protobuf:"varint,3,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Clock      int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	// A log index at which membership was current. It exceeds the applied index of a node that is catching up.
+	MembershipIndex uint64 `protobuf:"varint,6,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
@@ -1396,6 +1407,13 @@ func (x *GetNodeStatusResponse) GetTerm() uint64 {
 func (x *GetNodeStatusResponse) GetClock() int64 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
 	}
 	return 0
 }
@@ -1727,10 +1745,11 @@ const file_storage_proto_rawDesc = "" +
 	"\x0eProposeRequest\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x12.\n" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
-	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\"p\n" +
+	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\"\xa8\x01\n" +
 	"\x0fProposeResponse\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
-	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\"j\n" +
+	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
+	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\"j\n" +
 	"\x0eReserveRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\"B\n" +
@@ -1807,7 +1826,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
 	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xc0\x01\n" +
+	"\x14GetNodeStatusRequest\"\xeb\x01\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -1815,7 +1834,8 @@ const file_storage_proto_rawDesc = "" +
 	"membership\x12\x1b\n" +
 	"\tleader_id\x18\x03 \x01(\x04R\bleaderId\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x03R\x05clock\".\n" +
+	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12)\n" +
+	"\x10membership_index\x18\x06 \x01(\x04R\x0fmembershipIndex\".\n" +
 	"\x0eCollectRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"2\n" +
 	"\x0fCollectResponse\x12\x1f\n" +

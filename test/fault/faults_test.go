@@ -246,14 +246,10 @@ func (s *suite) fillDisk() func() {
 	}
 	n := nodes[0]
 	if executor := s.executors[n]; executor != nil {
-		// An executor cannot start on a full disk, but one that is running must stay up.
-		n.MayExit = n.MayExit || n.CheckReady(s.t.Context()) != nil
 		executor.ToggleFullDisk()
 		heal := s.disks[n].fillUp()
 		return func() { heal(); executor.ToggleFullDisk() }
 	}
-	// A storage node stops when it cannot write its log.
-	n.MayExit = true
 	return s.disks[n].fillUp()
 }
 

@@ -3,7 +3,9 @@ package fault
 import (
 	"context"
 	"flag"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -11,12 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/identity"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 var dataLossPattern = regexp.MustCompile(`storage-disk|damage-packs`)
 
-var maxStorageCount = flag.Int("grow-to", 5, "number of storage nodes at the peak of the membership test")
+var maxStorageCount = flag.Int("grow-to", 9, "number of storage nodes at the peak of the membership test")
 
 // The cluster grows from 3 nodes to -grow-to and shrinks to 3, one node at a time. The founders leave first.
 func TestPromisesHoldWhileTheClusterGrowsAndShrinks(t *testing.T) {
@@ -88,4 +92,35 @@ func (s *suite) changeMembership(arguments ...string) {
 	require.ErrorIs(s.t, ctx.Err(), context.Canceled, "the change did not complete")
 	require.NoError(s.t, err, "%s", output)
 	s.waitForRecovery()
+}
+
+// A killed node's state goes back to its last flush, which here has only the founders.
+func TestClientsKeepTheMembershipWhileNodesCatchUp(t *testing.T) {
+	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1})
+	executor, founder := cluster.Executors[0], cluster.Storage[0]
+	for range 2 {
+		process, err := cluster.Dev.CreateJoiningNode()
+		require.NoError(t, err)
+		joiner := cluster.AddNode(process)
+		joiner.Start()
+		testcluster.RunTool(t, cluster.Binary, "cluster", "--identity-dir", joiner.IdentityDirectory, "add")
+	}
+	// The executor learns of a change from its own commands, long before its periodic refresh.
+	testcluster.WaitUntil(t, "the executor has saved the membership", func() bool {
+		cluster.Create(fmt.Sprint("ws", filepath.Base(cluster.NewPath())), "")
+		membership, err := identity.ReadMembership(executor.IdentityDirectory)
+		return err == nil && len(membership.GetMembers()) == 5
+	})
+	for _, n := range cluster.ListNodes() {
+		n.Kill()
+	}
+	founder.Start()
+	executor.Restart()
+	var status client.ClusterStatus
+	testcluster.WaitUntil(t, "the founder answers", func() bool {
+		var err error
+		status, err = executor.Client.GetClusterStatus(t.Context())
+		return err == nil && status.Nodes[0].State == client.StateRecovering
+	})
+	require.Len(t, status.Nodes, 5)
 }

@@ -245,7 +245,7 @@ func (s *suite) waitForRecovery() {
 	for _, n := range s.cluster.ListNodes() {
 		testcluster.WaitUntil(s.t, n.Name+" is ready", func() bool {
 			for _, other := range s.cluster.ListNodes() {
-				other.Start() // This restarts a node that stopped on a full disk, and fails for any other.
+				other.CheckAlive()
 			}
 			return s.t.Failed() || n.CheckReady(s.t.Context()) == nil
 		})
@@ -275,6 +275,7 @@ func (s *suite) checkHistory() error {
 		s.removeOrphanedMounts(executor)
 		executor.Wipe()
 	}
+	s.logEvent("removed the remaining mounts")
 	s.cluster.StartAll()
 	driver := s.newDriver(s.cluster.Executors[0], []time.Duration{testcluster.WaitTimeout})
 	for _, workspace := range workspaces {
@@ -283,6 +284,7 @@ func (s *suite) checkHistory() error {
 			session.Close(s.t.Context())
 		}
 	}
+	s.logEvent("read the final mounts")
 	return s.history.Check()
 }
 
@@ -300,8 +302,10 @@ func (s *suite) removeOrphanedMounts(executor *node) {
 // checkStorage collects, and waits until verify finds every retained generation intact and fully redundant.
 func (s *suite) checkStorage() {
 	executor := s.cluster.Executors[0].Client
+	s.logEvent("checked the history")
 	_, err := executor.Collect(s.t.Context(), "")
 	require.NoError(s.t, err)
+	s.logEvent("collected")
 	testcluster.WaitUntil(s.t, "verify is clean", func() bool {
 		problems, err := executor.Verify(s.t.Context(), "")
 		s.logEvent("verify: %d problems %q, error %v", len(problems), problems[:min(len(problems), 3)], err)

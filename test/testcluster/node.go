@@ -28,8 +28,6 @@ type Node struct {
 	*devcluster.Node
 	// Client is nil for a storage node.
 	Client *client.Client
-	// MayExit allows the node to exit unasked, as it does after a failed write. Kill and Stop reset it.
-	MayExit bool
 	// OnShutdown, if set, is called before Kill or Stop sends its signal, and again after the process has exited.
 	OnShutdown func()
 	t          testing.TB
@@ -39,14 +37,15 @@ type Node struct {
 // Start starts the node unless it is running, and does not wait for it.
 func (n *Node) Start() {
 	n.t.Helper()
-	n.checkAlive()
+	n.CheckAlive()
 	require.NoError(n.t, n.Node.Start())
 	n.isStarted = true
 }
 
-func (n *Node) checkAlive() {
+// CheckAlive fails the test if the node has exited unasked.
+func (n *Node) CheckAlive() {
 	n.t.Helper()
-	if n.isStarted && !n.MayExit && !n.IsRunning() {
+	if n.isStarted && !n.IsRunning() {
 		n.t.Errorf("%s exited unasked; its log ends with:\n%s", n.Name, n.readLogTail())
 	}
 }
@@ -73,8 +72,8 @@ func (n *Node) Stop() {
 
 func (n *Node) endProcess(end func(context.Context) error) {
 	n.t.Helper()
-	n.checkAlive()
-	n.isStarted, n.MayExit = false, false
+	n.CheckAlive()
+	n.isStarted = false
 	if n.OnShutdown != nil {
 		n.OnShutdown()
 		defer n.OnShutdown()

@@ -30,9 +30,8 @@ const (
 	maxPointDeletions = 4096
 	// deferredSyncDelay bounds how long a Deferred write waits for another write's fsync.
 	deferredSyncDelay = 10 * time.Millisecond
-	// reservedBytes is the free space below which new work is refused, because Pebble cannot continue after a failed write.
-	reservedBytes     = 32 << 20
-	spacePollInterval = 100 * time.Millisecond
+	// reservedBytes is the free space below which new work is refused, so that running work need not wait for space.
+	reservedBytes = 32 << 20
 )
 
 // A mount's keys are mountPrefix, its ID, one of these tags, and a suffix. The record sorts first.
@@ -99,9 +98,9 @@ type Update struct {
 }
 
 // Open opens or creates the store, and locks directory against other processes.
+// A failed write ends the process, so filesystem should be a pebblefs.SpaceGuard.
 func Open(filesystem vfs.FS, directory string) (*Store, error) {
-	waiting := vfs.OnDiskFull(pebblefs.OrderMarkers(filesystem), func() { waitForSpace(filesystem, directory) })
-	database, err := pebble.Open(directory, &pebble.Options{FS: pebblefs.PrefillLogs(waiting), Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
+	database, err := pebble.Open(directory, &pebble.Options{FS: pebblefs.PrefillLogs(pebblefs.OrderMarkers(filesystem)), Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
 	if err != nil {
 		return nil, fmt.Errorf("open the mount store %q: %w", directory, err)
 	}
@@ -117,18 +116,6 @@ func Open(filesystem vfs.FS, directory string) (*Store, error) {
 	}
 	s.timer = time.AfterFunc(deferredSyncDelay, s.syncDeferred)
 	return s, nil
-}
-
-// waitForSpace holds back a write that found the disk full, whose failure would end the process.
-// CheckSpace cannot prevent that, because runs fill the same disk at any time.
-func waitForSpace(filesystem vfs.FS, directory string) {
-	slog.Error("the disk is full; running requests wait for free space", "directory", directory, "required_bytes", reservedBytes)
-	for {
-		if usage, err := filesystem.GetDiskUsage(directory); err != nil || usage.AvailBytes >= reservedBytes {
-			return
-		}
-		time.Sleep(spacePollInterval)
-	}
 }
 
 // BindToCluster records the cluster of a new store, and refuses another one. A cluster that was restored

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pebblefs"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -90,31 +91,18 @@ func TestPowerLossDuringAStartKeepsTheMounts(t *testing.T) {
 	}
 }
 
-// fullDisk has no space until it was asked for its usage a number of times.
-type fullDisk struct {
-	vfs.FS
-	remainingPolls atomic.Int64
-}
-
-func (d *fullDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.remainingPolls.Add(-1) > 0 {
-		return vfs.DiskUsage{}, nil
-	}
-	return vfs.DiskUsage{AvailBytes: reservedBytes}, nil
-}
-
 func TestWriteToFullDiskWaitsForSpace(t *testing.T) {
-	memory, disk := vfs.NewCrashableMem(), &fullDisk{}
-	disk.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite && disk.remainingPolls.Load() > 0 {
+	var writeCount atomic.Int64
+	memory := vfs.NewCrashableMem()
+	disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && writeCount.Add(1)%8 < 2 {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	store := openStore(t, disk, "state")
-	disk.remainingPolls.Store(2)
+	store := openStore(t, pebblefs.NewSpaceGuard(t.Context(), disk, ".", 0), "state")
 	require.NoError(t, store.Add(id.New[id.Mount](), &pb.LocalMount{Generation: 3}))
-	require.LessOrEqual(t, disk.remainingPolls.Load(), int64(0))
+	require.Greater(t, writeCount.Load(), int64(8))
 	require.Len(t, loadAfterPowerLoss(t, memory), 1)
 }
 

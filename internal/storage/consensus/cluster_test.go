@@ -116,7 +116,7 @@ func (c *testCluster) createMember() *testMember {
 
 func (c *testCluster) start(members ...*testMember) {
 	for _, m := range members {
-		node, err := Open(m.config)
+		node, err := Open(c.t.Context(), m.config)
 		require.NoError(c.t, err)
 		m.node.Store(node)
 		m.handler.Store(new(node.Handler()))
@@ -130,8 +130,9 @@ func (c *testCluster) start(members ...*testMember) {
 // stop shuts a node down gracefully.
 func (c *testCluster) stop(m *testMember) {
 	m.cancel()
-	require.NoError(c.t, <-m.exit)
+	err := <-m.exit
 	m.exit = nil
+	require.NoError(c.t, err)
 }
 
 var errKilled = errors.New("killed by the test")

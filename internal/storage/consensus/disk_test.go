@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -29,32 +30,39 @@ func injectFaults(inject func(nodeID uint64, operation errorfs.Op) error) func(*
 	}
 }
 
-func TestDiskFailureStopsTheNode(t *testing.T) {
-	isWriteOf := func(suffix string) func(errorfs.Op) bool {
-		return func(operation errorfs.Op) bool {
-			return operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, suffix)
-		}
+// failOperations makes the affected operations of the member in failingID fail with err.
+func failOperations(failingID *atomic.Uint64, isAffected func(errorfs.Op) bool, err error) func(*Config) {
+	return func(config *Config) {
+		useSmallCheckpoints(config)
+		injectFaults(func(nodeID uint64, operation errorfs.Op) error {
+			if nodeID == failingID.Load() && isAffected(operation) {
+				return err
+			}
+			return nil
+		})(config)
 	}
+}
+
+func isWriteOf(suffix string) func(errorfs.Op) bool {
+	return func(operation errorfs.Op) bool {
+		return (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && strings.HasSuffix(operation.Path, suffix)
+	}
+}
+
+func TestDiskFailureStopsTheNode(t *testing.T) {
 	for name, test := range map[string]struct {
 		isAffected func(errorfs.Op) bool
 		err        error
 	}{
 		"failed fsync":              {isLogSync, syscall.EIO},
-		"full disk under the log":   {isWriteOf(".log"), syscall.ENOSPC},
-		"full disk under the state": {isWriteOf(".sst"), syscall.ENOSPC},
+		"fsync on a full disk":      {isLogSync, syscall.ENOSPC},
+		"failed write of the log":   {isWriteOf(".log"), syscall.EIO},
+		"failed write of the state": {isWriteOf(".sst"), syscall.EIO},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var failingID atomic.Uint64
-			c := newTestCluster(t, 3, func(config *Config) {
-				useSmallCheckpoints(config)
-				injectFaults(func(nodeID uint64, operation errorfs.Op) error {
-					if nodeID == failingID.Load() && test.isAffected(operation) {
-						return test.err
-					}
-					return nil
-				})(config)
-			})
+			c := newTestCluster(t, 3, failOperations(&failingID, test.isAffected, test.err))
 			failing := c.findLeader()
 			failingID.Store(failing.config.NodeID)
 			c.propose(30)
@@ -63,6 +71,38 @@ func TestDiskFailureStopsTheNode(t *testing.T) {
 			c.start(failing)
 			c.checkState(c.members...)
 			require.NoDirExists(t, filepath.Join(failing.config.DataDirectory, "raft.corrupt"))
+		})
+	}
+}
+
+func TestNodeWaitsForDiskSpace(t *testing.T) {
+	for _, suffix := range []string{".log", ".sst"} {
+		t.Run(suffix, func(t *testing.T) {
+			t.Parallel()
+			var failingID atomic.Uint64
+			c := newTestCluster(t, 3, failOperations(&failingID, isWriteOf(suffix), syscall.ENOSPC))
+			full := c.listFollowers()[0]
+			fillDisk := func() {
+				failingID.Store(full.config.NodeID)
+				c.propose(30)
+				c.waitUntil("a write waits", func() bool { return full.node.Load().Status().IsDiskFull })
+			}
+			fillDisk()
+			_, err := full.node.Load().ReadIndex(t.Context())
+			require.ErrorIs(t, err, ErrDiskFull)
+			failingID.Store(0)
+			c.waitUntilRecovered(full)
+			c.checkState(c.members...)
+
+			fillDisk()
+			full.cancel()
+			if err := <-full.exit; err != nil {
+				assert.ErrorIs(t, err, syscall.ENOSPC)
+			}
+			failingID.Store(0)
+			c.start(full)
+			c.checkState(c.members...)
+			require.NoDirExists(t, filepath.Join(full.config.DataDirectory, "raft.corrupt"))
 		})
 	}
 }

@@ -61,6 +61,9 @@ func (n *Node) finishShutdown(ctx context.Context) error {
 	for range len(n.proposals) {
 		(<-n.proposals).finish(nil, ErrNotLeader)
 	}
+	// The flush can wait for disk space, and also block before it starts.
+	timeout := time.AfterFunc(shutdownFlushTimeout, func() { n.stop(ErrStopped) })
+	defer timeout.Stop()
 	if err := n.waitForFlush(ctx); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/quillfern/snapws/internal/pebblefs"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/consensus/store"
 	"github.com/quillfern/snapws/proto/pb"
@@ -36,6 +37,10 @@ const (
 	readTimeout = 2 * time.Second
 	// handoverTimeout bounds the wait for a new leader at shutdown.
 	handoverTimeout = 2 * time.Second
+	// shutdownFlushTimeout bounds the flush that follows.
+	shutdownFlushTimeout = 5 * time.Second
+	// diskReserveBytes keeps mounts and collection working after something else has filled the disk.
+	diskReserveBytes = 64 << 20
 )
 
 var (
@@ -49,6 +54,8 @@ var (
 	ErrLeadershipLost = errors.New("leadership was lost before the proposal was applied")
 	// ErrRecovering means that this member has not caught up since its boot, and answers nothing.
 	ErrRecovering = errors.New("this storage node is recovering")
+	// ErrDiskFull means that this member waits for disk space, and answers nothing. A proposal was certainly not appended.
+	ErrDiskFull = errors.New("the disk of this storage node is full")
 	// ErrNoQuorum means that no leader confirmed a read in time.
 	ErrNoQuorum = errors.New("this storage node cannot reach a majority")
 	// ErrStopped means that Run is ending. A proposal may or may not take effect.
@@ -90,6 +97,8 @@ type Status struct {
 	IsLeader bool
 	// IsRecovered is set once this boot has caught up with the log and its ID is in Membership.
 	IsRecovered bool
+	// IsDiskFull is set, and IsRecovered is not, while a write waits for disk space.
+	IsDiskFull bool
 	// IsRemoved is set on a former member, which can be stopped.
 	IsRemoved bool
 	// Membership is the applied one or, while the state is empty, the last known one.
@@ -101,6 +110,7 @@ type Node struct {
 	config    Config
 	bootID    uint64
 	store     *store.Store
+	space     *pebblefs.SpaceGuard
 	transport *transport
 	sessions  *snapshotSessions
 
@@ -138,8 +148,8 @@ type appliedVersion struct {
 	superseded chan struct{}
 }
 
-// Open loads a node's log and state. The caller must then call Run, which closes them.
-func Open(config Config) (_ *Node, err error) {
+// Open loads a node's log and state, and waits for disk space until ctx ends. The caller must then call Run, which closes them.
+func Open(ctx context.Context, config Config) (_ *Node, err error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 384<<20)
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, 32<<20)
 	config.tableBytes = cmp.Or(config.tableBytes, 32<<20)
@@ -157,7 +167,9 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.unflushedBytes = n.drawCheckpointOffset()
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
-	n.store, err = store.Open(store.Options{FS: config.fs, Directory: config.DataDirectory, CacheBytes: config.CacheBytes, OnFailure: n.stop})
+	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
+	n.space = pebblefs.NewSpaceGuard(n.lifetime, config.fs, config.DataDirectory, diskReserveBytes)
+	n.store, err = store.Open(store.Options{FS: n.space, Directory: config.DataDirectory, CacheBytes: config.CacheBytes, OnFailure: n.stop})
 	if err != nil {
 		return nil, err
 	}
@@ -206,6 +218,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.flushes.consume(workerContext, n.flushState) })
 	group.Go(func() error { return n.downloads.consume(workerContext, n.runDownloads) })
 	group.Go(func() error { return n.sessions.expireIdle(workerContext) })
+	group.Go(func() error { n.space.MaintainReserve(workerContext); return nil })
 	<-workerContext.Done()
 	n.usersMutex.Lock()
 	n.stop(context.Cause(workerContext))
@@ -243,16 +256,26 @@ func (n *Node) Handler() http.Handler {
 
 // Status returns the node's current view, without locking.
 func (n *Node) Status() Status {
-	core, applied := n.status.Load(), n.applied.Load()
+	core, applied, isDiskFull := n.status.Load(), n.applied.Load(), n.space.IsWaiting()
 	status := Status{
 		LeaderID: core.LeaderID, Term: core.Term, AppliedIndex: applied.GetPosition().GetIndex(), BootID: n.bootID,
-		IsLeader: core.IsLeader, IsRecovered: core.IsRecovered, IsRemoved: core.IsRemoved,
+		IsLeader: core.IsLeader, IsRecovered: core.IsRecovered && !isDiskFull, IsDiskFull: isDiskFull, IsRemoved: core.IsRemoved,
 		Membership: cmp.Or(applied.GetConfiguration(), n.known.Load().GetConfiguration()).GetMembership(),
 	}
 	if core.IsChangingLeader && core.LeaderID == 0 {
 		status.LeaderID, status.IsLeader = n.config.NodeID, true
 	}
 	return status
+}
+
+// GetNewestConfiguration returns the newest configuration that this node has applied or heard of, in any boot,
+// and a log index at which it was current. After a restart the applied one can be arbitrarily old.
+func (n *Node) GetNewestConfiguration() (configuration *pb.Configuration, index uint64) {
+	applied, known := n.applied.Load(), n.known.Load().GetConfiguration()
+	if applied.GetConfiguration() == nil || replica.ComparePositions(known.GetPosition(), applied.GetPosition()) > 0 {
+		return known, known.GetPosition().GetIndex()
+	}
+	return applied.GetConfiguration(), applied.GetPosition().GetIndex()
 }
 
 // View calls read with a consistent snapshot of the applied state. The state may be stale: call
@@ -269,8 +292,8 @@ func (n *Node) View(read func(pebble.Reader) error) error {
 
 // WaitApplied returns once View shows the entry at index. It fails while the node has not recovered.
 func (n *Node) WaitApplied(ctx context.Context, index uint64) error {
-	if !n.status.Load().IsRecovered {
-		return ErrRecovering
+	if err := n.checkServing(); err != nil {
+		return err
 	}
 	if n.applied.Load().GetPosition().GetIndex() < index {
 		n.post(ctx, func() { n.core.RequestRead() }) // The leader then sends the commit index that it withholds.
@@ -287,6 +310,21 @@ func (n *Node) waitForIndex(ctx context.Context, index uint64) error {
 	return nil
 }
 
+func (n *Node) checkServing() error {
+	switch {
+	case n.space.IsWaiting():
+		return ErrDiskFull
+	case !n.status.Load().IsRecovered:
+		return ErrRecovering
+	}
+	return nil
+}
+
+// HandOverLeadership makes a leader start a transfer to a running voter that is not in excludedIDs, if there is one.
+func (n *Node) HandOverLeadership(ctx context.Context, excludedIDs ...uint64) {
+	n.post(ctx, func() { n.core.HandOverLeadership(excludedIDs...) })
+}
+
 // read is a ReadIndex call that waits for the leader's confirmation.
 type read struct {
 	ctx      context.Context
@@ -297,8 +335,8 @@ type read struct {
 // ReadIndex is a linearizable barrier, on any member: once it returns, View shows every entry that
 // was committed before the call. It returns an index at least as high as any of them.
 func (n *Node) ReadIndex(ctx context.Context) (uint64, error) {
-	if !n.status.Load().IsRecovered {
-		return 0, ErrRecovering
+	if err := n.checkServing(); err != nil {
+		return 0, err
 	}
 	quorumContext, cancel := context.WithTimeoutCause(ctx, readTimeout, ErrNoQuorum)
 	defer cancel()

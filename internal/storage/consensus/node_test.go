@@ -196,10 +196,10 @@ func TestBootstrapIsOneTime(t *testing.T) {
 	require.ErrorIs(t, Bootstrap(config.DataDirectory, t.TempDir(), 1, c.membership), ErrInitialized)
 
 	config.NodeID = 2
-	_, err := Open(config)
+	_, err := Open(t.Context(), config)
 	require.ErrorContains(t, err, "belongs to node ID 1")
 	config.NodeID, config.IdentityDirectory = 1, t.TempDir()
 	config.InitialMembership = &pb.Membership{ClusterId: "other", Members: c.membership.GetMembers()}
-	_, err = Open(config)
+	_, err = Open(t.Context(), config)
 	require.ErrorContains(t, err, `belongs to cluster "test"`)
 }

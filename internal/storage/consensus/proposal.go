@@ -32,7 +32,7 @@ func (p *proposal) finish(result any, err error) {
 }
 
 // Propose appends command to the log, on the leader, and returns the state machine's result once
-// View shows it. ErrNotLeader, ErrOverloaded and ErrTooLarge mean that it was certainly not
+// View shows it. ErrNotLeader, ErrOverloaded, ErrDiskFull and ErrTooLarge mean that it was certainly not
 // proposed. After any other error the outcome is unknown.
 func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) > MaxCommandBytes {
@@ -72,6 +72,9 @@ func (n *Node) changeMembership(ctx context.Context, kind pb.MembershipChangeKin
 func (n *Node) submit(p *proposal) (any, error) {
 	if !n.Status().IsLeader {
 		return nil, ErrNotLeader
+	}
+	if n.space.IsWaiting() {
+		return nil, ErrDiskFull
 	}
 	// The minimum weight keeps the number of proposals within the channel's capacity.
 	weight := max(int64(len(p.entry.GetData())), maxProposalBytes/maxProposalCount)

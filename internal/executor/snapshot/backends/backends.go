@@ -48,7 +48,7 @@ func Open(name, directory string) (snapshot.Backend, error) {
 		backend, err := overlay.Open(filepath.Join(directory, overlay.Name), overlay.Options{})
 		if err == nil {
 			return backend, nil
-		} else if name == overlay.Name || !errors.Is(err, overlay.ErrUnsupported) {
+		} else if name == overlay.Name || !errors.Is(err, overlay.ErrUnsupported) || apierror.HasCode(err, apierror.NoSpace) {
 			return nil, err
 		}
 		slog.Warn("using the copy backend, which copies every file for each mount", "reason", err)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -221,14 +222,14 @@ func (r *Replica) checkStall() {
 	}
 }
 
-// HandOverLeadership starts a transfer to the best other voter, and reports whether there is one.
-func (r *Replica) HandOverLeadership() bool {
+// HandOverLeadership starts a transfer to the best other voter that is not in excludedIDs, and reports whether there is one.
+func (r *Replica) HandOverLeadership(excludedIDs ...uint64) bool {
 	if r.drainRaft(); !r.isLeader {
 		return false
 	}
 	var bestID, bestScore uint64
 	r.raft.WithProgress(func(id uint64, kind raft.ProgressType, progress tracker.Progress) {
-		if id == r.id || kind == raft.ProgressTypeLearner || !r.isActive(id) {
+		if id == r.id || kind == raft.ProgressTypeLearner || !r.isActive(id) || slices.Contains(excludedIDs, id) {
 			return
 		}
 		// A member that was just stopped still counts as active, so recent silence lowers the score.

@@ -40,7 +40,7 @@ type Options struct {
 	FS         vfs.FS
 	Directory  string
 	CacheBytes int64 // the state's block cache, which is allocated as it fills
-	// OnFailure receives errors of background work, such as a full disk. The node must then stop.
+	// OnFailure receives errors of background work. The node must then stop.
 	OnFailure func(error)
 }
 

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	diskCheckInterval = 100 * time.Millisecond
+	// The free space below which the leader refuses new data, so that the log can still collect garbage.
+	minFreeBytes    = 256 << 20
+	minFreeFraction = 0.03
+)
+
+// monitorDisk keeps isDiskFull current until ctx ends, and moves the leadership off a full disk.
+func (s *service) monitorDisk(ctx context.Context) error {
+	handovers := rate.Sometimes{Interval: time.Second}
+	for ticks := time.Tick(diskCheckInterval); ; {
+		if err := s.measureDisk(); err != nil {
+			return err
+		}
+		if s.isDiskFull.Load() && s.replica.Status().IsLeader {
+			handovers.Do(func() { s.handOverToWritableMember(ctx) })
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+}
+
+func (s *service) measureDisk() error {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(s.config.DataDirectory, &disk); err != nil {
+		return fmt.Errorf("measure the free space of %q: %w", s.config.DataDirectory, err)
+	}
+	freeBytes, totalBytes := float64(disk.Bavail)*float64(disk.Bsize), float64(disk.Blocks)*float64(disk.Bsize)
+	s.isDiskFull.Store(freeBytes < min(minFreeBytes, minFreeFraction*totalBytes) || s.replica.Status().IsDiskFull)
+	diskFreeBytes.Set(freeBytes)
+	diskSizeBytes.Set(totalBytes)
+	return nil
+}
+
+// handOverToWritableMember does nothing unless a majority has free space. New data would use up the reserves of the others.
+func (s *service) handOverToWritableMember(ctx context.Context) {
+	writable, members := s.packs.ListWritableMembers(ctx), s.replica.GetMembership().GetMembers()
+	var excludedIDs []uint64
+	for _, member := range members {
+		if !slices.ContainsFunc(writable, func(other *pb.Member) bool { return other.GetId() == member.GetId() }) {
+			excludedIDs = append(excludedIDs, member.GetId())
+		}
+	}
+	if 2*len(excludedIDs) < len(members) {
+		s.replica.HandOverLeadership(ctx, excludedIDs...)
+	}
+}
+
+func (s *service) newDiskFullError() error {
+	return apierror.New(apierror.NoSpace, "the disk of storage node %s is full", s.self.Name)
+}
