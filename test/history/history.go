@@ -156,14 +156,16 @@ func (h *History) AddWorkspace(workspace string, content tree.Listing) {
 	h.initial[workspace] = NewSnapshot(content)
 }
 
-// RunCall runs request and appends it to the operation's calls.
+// RunCall runs request and appends it to the operation's calls. No fault excuses the code internal.
 func (h *History) RunCall(operation *Operation, request func() error) error {
 	call := Call{Start: h.GetTime()}
 	err := request()
 	if call.End = h.GetTime(); err != nil {
 		call.Code, call.Error = client.GetCode(err), err.Error()
 	}
-	operation.Calls = append(operation.Calls, call)
+	if operation.Calls = append(operation.Calls, call); call.Code == client.ErrInternal {
+		h.AddViolation("an internal error in %v", operation)
+	}
 	return err
 }
 

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/bench/tree"
 	"github.com/quillfern/snapws/test/history"
@@ -80,7 +82,7 @@ type Session struct {
 	Generation uint64
 
 	workspace, path, reference         string
-	isLazy                             bool
+	isLazy, wasReadOnly                bool
 	damageCount, lossCount, spaceEpoch int64
 	shutdownEpoch                      int64
 	edits                              []string
@@ -115,6 +117,10 @@ func (s *Session) reportFailure(action string, err error) bool {
 	wasShutDown := s.shutdownEpoch%2 == 1 || s.Executor.shutdownEpoch.Load() != s.shutdownEpoch
 	isLazyFailure := s.Executor.HasOutages && errors.Is(err, syscall.EIO) ||
 		wasShutDown && slices.Contains([]syscall.Errno{syscall.ENOTCONN, syscall.ECONNABORTED, syscall.ESTALE}, getErrno(err))
+	// A restarted executor makes a lazy mount read-only while it replaces it. Close checks that this ends.
+	if wasShutDown && errors.Is(err, syscall.EROFS) {
+		isLazyFailure, s.wasReadOnly = true, true
+	}
 	// overlayfs gives EXDEV for a rename whose redirect it cannot store.
 	isSpaceFailure := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EXDEV)
 	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !isSpaceFailure) {
@@ -342,7 +348,15 @@ func (s *Session) CheckUnmount(ctx context.Context) {
 // Close discards the mount, if there is one, and waits for an unreachable executor.
 func (s *Session) Close(ctx context.Context) {
 	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
-	if err := RemoveMount(ctx, s.Executor.Client, s.path); err != nil {
+	for s.wasReadOnly && !s.isDamaged() && unix.Access(s.path, unix.W_OK) != nil {
+		if time.Sleep(retryInterval); ctx.Err() != nil {
+			s.History.AddViolation("stall: mount %q on %s stays read-only", s.path, s.Executor.Name)
+			break
+		}
+	}
+	if err := RemoveMount(ctx, s.Executor.Client, s.path); errors.Is(err, client.ErrInternal) {
+		s.History.AddViolation("an internal error in the unmount of %q on %s: %w", s.path, s.Executor.Name, err)
+	} else if err != nil {
 		s.reportFailure("unmount", err)
 	}
 }
