@@ -21,8 +21,8 @@ import (
 
 const (
 	// An export builds its tar stream in windows, several at once. It bypasses the cache, so any size fits.
-	exportWindowBytes    = 8 << 20
-	maxExportWindows     = 6
+	exportWindowBytes    = 16 << 20
+	maxExportWindows     = 4
 	exportMessageBytes   = 256 << 10
 	maxConcurrentExports = 8
 	tarBlockBytes        = 512

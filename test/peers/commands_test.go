@@ -60,7 +60,7 @@ type commandTimer struct {
 }
 
 func startCommandTimer(b *testing.B, backend, driver string) *commandTimer {
-	cluster := testcluster.Start(b, testcluster.Config{StorageCount: 5, Backend: backend})
+	cluster := testcluster.Start(b, testcluster.Config{StorageCount: 5, Backend: backend, ExecutorFlags: []string{"--cache-size=64GB"}})
 	return &commandTimer{b: b, cluster: cluster, executor: cluster.Executors[writerSite], driver: driver}
 }
 

@@ -152,7 +152,7 @@ func measureLargestFile(b *testing.B) {
 	t.measureFullMount(mount)
 }
 
-// measureDistinctChunks repeats no chunk, so storage handles every one. A mount would need a cache of that size.
+// measureDistinctChunks repeats no chunk, so storage handles every one. A mount would need a cache of that size, so an export reads it back.
 func measureDistinctChunks(b *testing.B) {
 	const fileBytes = 1 << 30
 	source, files := b.TempDir(), make([]sparseFile, manifest.MaxWorkspaceBytes/fileBytes)
@@ -164,6 +164,12 @@ func measureDistinctChunks(b *testing.B) {
 	t.timeCreateAtLimit(source)
 	require.EqualValues(b, manifest.MaxWorkspaceBytes, t.head.TotalBytes)
 	t.timeCollectAndVerify()
+	t.timeOutput("refused lazy mount", nil, nil, func(ctx context.Context, c *client.Client) error {
+		if _, err := c.Mount(ctx, workspace, t.cluster.NewPath(), client.MountOptions{Lazy: true}); !errors.Is(err, client.ErrNoSpace) {
+			return fmt.Errorf("a mount that exceeds the cache returned %w, expected no_space", err)
+		}
+		return nil
+	})
 	t.timeOutput("checked export", nil, nil, func(ctx context.Context, c *client.Client) error {
 		reader, writer := io.Pipe()
 		defer reader.Close()

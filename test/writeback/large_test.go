@@ -2,13 +2,16 @@ package writeback
 
 import (
 	"bytes"
+	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/manifest"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -80,7 +83,7 @@ func TestOversizedContentIsRefusedBeforeItIsHashed(t *testing.T) {
 func TestExportSpansWindows(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
-	w := newWorkspace(t, cluster, `head -c 20000001 /dev/urandom > random; truncate -s 9000000 zeros; cp random same; touch empty
+	w := newWorkspace(t, cluster, `head -c 40000001 /dev/urandom > random; truncate -s 9000000 zeros; cp random same; touch empty
 		mkdir d; ln -s ../random d/link; cd d; seq 5000 | split -l 1 -a 4 -d`)
 	var archive bytes.Buffer
 	require.NoError(t, w.getClient(1).Export(t.Context(), w.name, 0, &archive))
@@ -89,4 +92,23 @@ func TestExportSpansWindows(t *testing.T) {
 	output, err := extract.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, tree.Compare(w.mount(1, "").Path, extract.Args[len(extract.Args)-1]))
+}
+
+func TestLongestPathIsSavedAndALongerOneIsRefused(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		name := strings.Repeat("n", manifest.MaxNameBytes)
+		directory, target := strings.Repeat(name+"/", 14), strings.Repeat("t", manifest.MaxPathBytes)
+		// The top directory's name has one byte to spare. The path of the file, and that of the link, has exactly the limit.
+		top, file, link := name[1:]+"/", directory+"x/"+name[1:], directory+"x/"+name[2:]+"l"
+		require.Len(t, top+file, manifest.MaxPathBytes)
+		w := newWorkspace(t, cluster, fmt.Sprintf("mkdir -p %s; echo 1 > %s; ln -s %s %s", top+directory+"x", top+file, target, top+link))
+		r := w.mount(0, "echo 2 >> "+top+file)
+		r.commit(plain)
+
+		r.execute("mv "+top+" "+name).failCommit(plain, client.ErrLimitExceeded)
+		r.execute("mv " + name + " m" + top[1:]).commit(plain)
+		top = "m" + top[1:]
+		require.Equal(t, "1\n2\n"+target+"\n", runShell(t, w.mount(1, "").Path, "cat "+top+file+"; readlink "+top+link))
+		r.unmount()
+	})
 }
