@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -74,6 +75,8 @@ func (f *fakeExecutor) Unmount(_ context.Context, request *pb.UnmountRequest) (*
 	return &pb.UnmountResponse{}, nil
 }
 
+const maxRequestBytes = 1 << 16
+
 // startExecutor serves on a path that is too long for sockaddr_un.
 func startExecutor(t *testing.T, executor *fakeExecutor) (*Client, *http.Server) {
 	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
@@ -88,7 +91,7 @@ func serveExecutor(t *testing.T, executor *fakeExecutor, socketPath string) *htt
 	t.Cleanup(release)
 	listener, err := net.Listen("unix", path)
 	require.NoError(t, err)
-	_, handler := pbconnect.NewExecutorServiceHandler(executor, apierror.WithInterceptor())
+	_, handler := pbconnect.NewExecutorServiceHandler(executor, apierror.WithInterceptor(), connect.WithReadMaxBytes(maxRequestBytes))
 	server := &http.Server{Handler: handler}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
@@ -116,6 +119,14 @@ func TestLostReplyIsOutcomeUnknownOnlyForSentMutation(t *testing.T) {
 	require.NoError(t, server.Close())
 	_, err = client.Delete(t.Context(), "ws")
 	require.Equal(t, ErrUnavailable, GetCode(err))
+}
+
+func TestOversizedRequestIsRefusedWithCertainty(t *testing.T) {
+	executor := &fakeExecutor{}
+	client, _ := startExecutor(t, executor)
+	_, err := client.Commit(t.Context(), "/mount", CommitOptions{Message: strings.Repeat("m", maxRequestBytes)})
+	require.Equal(t, ErrLimitExceeded, GetCode(err), err)
+	require.Empty(t, executor.commits)
 }
 
 func TestExecutorDeadlinePrecedesCallers(t *testing.T) {

@@ -146,6 +146,10 @@ func FromConnect(err error) (*Error, bool) {
 				return From(FromProto(message)), true
 			}
 		}
+		// Connect itself refuses a request above the handler's size limit, before the handler runs.
+		if connect.IsWireError(err) && connectErr.Code() == connect.CodeResourceExhausted {
+			return New(LimitExceeded, "the request is too large: %s", connectErr.Message()), true
+		}
 	}
 	return nil, false
 }
