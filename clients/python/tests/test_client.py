@@ -1,4 +1,5 @@
 import asyncio
+import concurrent.futures
 import io
 import os
 import random
@@ -93,6 +94,8 @@ def test_bad_input(client, workspace):
         client.mount(workspace, generation=-1)
     with pytest.raises(snapws.InvalidArgumentError):
         client.commit("/absent", require_unchanged="one-string")
+    with pytest.raises(snapws.LimitExceededError):
+        client.commit("/absent", "m" * (17 << 20))
     with client.mount(workspace) as mount:
         with (mount.path / "open").open("w"), pytest.raises(snapws.BusyError) as busy:
             mount.commit()
@@ -138,6 +141,37 @@ def test_outcome_is_unknown_only_for_sent_mutation(client_class, tmp_path: Path)
             call("commit", "/mount")
         with pytest.raises(snapws.UnavailableError):
             call("list_mounts")
+
+
+def test_every_truncated_reply_is_an_unknown_outcome(tmp_path: Path):
+    reply = b'HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n{"generation": "2"}'
+    client = snapws.Client(tmp_path / "s", timeout=60)
+    with sockets.socket(sockets.AF_UNIX) as executor, concurrent.futures.ThreadPoolExecutor() as pool:
+        executor.bind(str(tmp_path / "s"))
+        executor.listen()
+        for length in range(len(reply) + 1):
+            commit = pool.submit(client.commit, "/mount")
+            with executor.accept()[0] as connection:
+                connection.recv(1 << 16)
+                connection.sendall(reply[:length])
+            assert length == len(reply) or isinstance(commit.exception(), snapws.OutcomeUnknownError)
+        assert commit.result().generation == 2
+
+
+def test_slow_call_reports_progress(tmp_path: Path):
+    reports = []
+    client = snapws.Client(tmp_path / "s", timeout=60).with_progress(reports.append)
+    with sockets.socket(sockets.AF_UNIX) as executor, concurrent.futures.ThreadPoolExecutor() as pool:
+        executor.bind(str(tmp_path / "s"))
+        executor.listen()
+        prefetch = pool.submit(client.prefetch, "notes")
+        with executor.accept()[0] as call, executor.accept()[0] as poll:
+            request_id = call.recv(1 << 16).split(b"Snapws-Request-Id: ")[1].split()[0]
+            assert poll.recv(1 << 16).endswith(b'{"requestId": "%s"}' % request_id)
+            call.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"generation": "2"}')
+            call.close()
+            poll.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"phase": "fetch", "doneBytes": "1"}')
+        assert (prefetch.result(), reports) == (2, [snapws.Progress("fetch", 1, 0)])
 
 
 def test_error_detail_skips_unknown_fields():

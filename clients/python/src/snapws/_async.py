@@ -1,14 +1,14 @@
 """The asyncio client."""
 
-import contextlib
+import asyncio
+import inspect
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
-import httpx
-
 from . import _operations as operations
-from ._base import CONNECTION_LIMITS, BaseClient, BaseMount, copy_documentation
-from ._protocol import Call, Exchange, Message, Operation, StrPath
+from . import _rerun
+from ._base import MAX_WAIT_SECONDS, BaseClient, BaseMount, copy_documentation
+from ._protocol import Operation, StrPath, Wait, Work, execute
 from .results import MountInfo
 
 P = ParamSpec("P")
@@ -30,6 +30,29 @@ class PendingMount:
 
     async def __aexit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         await self._mount.__aexit__(error_type, error, traceback)
+
+
+async def _perform_step(step: Wait | Work) -> object:
+    if isinstance(step, Work):
+        result = step.function()
+        return await result if inspect.isawaitable(result) else result
+    if not step.connection:
+        return await asyncio.sleep(step.seconds, False)
+    loop = asyncio.get_running_loop()
+    is_ready: asyncio.Future[bool] = loop.create_future()
+
+    def set_result(value: bool) -> None:
+        if not is_ready.done():
+            is_ready.set_result(value)
+
+    add, remove = (loop.add_writer, loop.remove_writer) if step.is_writing else (loop.add_reader, loop.remove_reader)
+    add(step.connection.fileno(), set_result, True)
+    timer = loop.call_later(min(step.seconds, MAX_WAIT_SECONDS), set_result, False)
+    try:
+        return await is_ready
+    finally:
+        timer.cancel()
+        remove(step.connection.fileno())
 
 
 def _expose(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
@@ -60,14 +83,8 @@ def _bind(
 class AsyncClient(BaseClient):
     """Client for asyncio. A cancelled operation that changes something has an unknown outcome."""
 
-    def __init__(self, socket: StrPath | None = None, *, timeout: float | None = None) -> None:
-        super().__init__(socket, timeout)
-        self._transport = httpx.AsyncHTTPTransport(uds=self._endpoint.address, limits=CONNECTION_LIMITS)
-
     async def close(self) -> None:
-        """Close the connections. Mounts are not affected."""
-        await self._transport.aclose()
-        self._endpoint.close()
+        """Do nothing: no connection outlives its call. Mounts are not affected."""
 
     async def __aenter__(self) -> Self:
         return self
@@ -76,24 +93,18 @@ class AsyncClient(BaseClient):
         await self.close()
 
     async def _execute(self, operation: Operation[T]) -> T:
-        deadline = self._get_deadline()
-        call = next(operation)
+        steps = execute(self._settings, operation)
+        resume: Callable[[Any], Wait | Work] = steps.send
+        outcome: object = None
         while True:
-            response = await self._send(call, deadline)
             try:
-                call = operation.send(response)
+                step = resume(outcome)
             except StopIteration as end:
                 return cast(T, end.value)
-
-    async def _send(self, call: Call, deadline: float | None) -> Message:
-        exchange = Exchange(self._endpoint, call, deadline)
-        try:
-            async with contextlib.aclosing(await self._transport.handle_async_request(exchange.request)) as response:
-                async for data in response.aiter_bytes():
-                    exchange.feed(response, data)
-        except httpx.TransportError as error:
-            raise exchange.classify_failure(error) from error
-        return exchange.finish(response)
+            try:
+                resume, outcome = steps.send, await _perform_step(step)
+            except BaseException as error:
+                resume, outcome = steps.throw, error
 
     mount = _expose_mount(operations.mount)
     create = _expose(operations.create)
@@ -119,6 +130,13 @@ class AsyncClient(BaseClient):
     collect = _expose(operations.collect)
     verify = _expose(operations.verify)
     get_cluster_status = _expose(operations.get_cluster_status)
+    run = _expose(_rerun.run)
+    reserve = _expose(operations.reserve)
+    drain = _expose(operations.drain)
+    cancel_drain = _expose(operations.cancel_drain)
+    cleanup = _expose(operations.cleanup)
+    list_open_mounts = _expose(operations.list_open_mounts)
+    list_contended_paths = _expose(operations.list_contended_paths)
 
 
 class AsyncMount(BaseMount):

@@ -2,19 +2,19 @@
 
 import contextlib
 import copy
+import dataclasses
 import inspect
-import time
+import math
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-import httpx
+from ._protocol import Settings, StrPath, find_socket
+from .errors import NotFoundError, SnapwsError, note_kept_mount
+from .results import MountInfo, Progress
 
-from ._protocol import Endpoint, StrPath
-from .errors import NotFoundError, SnapwsError
-from .results import MountInfo
-
-CONNECTION_LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=64)
+MAX_WAIT_SECONDS = 3600.0
+"""Bounds one wait, since neither poll nor an event loop takes an infinite number."""
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
@@ -29,18 +29,22 @@ def copy_documentation(operation: Callable[..., Any], method: Method, bound_coun
 
 
 class BaseClient:
-    def __init__(self, socket: StrPath | None, timeout: float | None) -> None:
-        self._endpoint = Endpoint(socket)
-        self._timeout = timeout
+    def __init__(self, socket: StrPath | None = None, *, timeout: float | None = None) -> None:
+        socket_path = str(Path(socket or find_socket()).absolute())
+        self._settings = Settings(socket_path, math.inf if timeout is None else timeout)
 
     def with_timeout(self, timeout: float | None) -> Self:
-        """Return a client with another timeout, which shares this one's connections."""
-        client = copy.copy(self)
-        client._timeout = timeout
-        return client
+        """Return a client with another timeout."""
+        return self._replace_settings(timeout=math.inf if timeout is None else timeout)
 
-    def _get_deadline(self) -> float | None:
-        return None if self._timeout is None else time.monotonic() + self._timeout
+    def with_progress(self, report: Callable[[Progress], object]) -> Self:
+        """Return a client whose slow calls invoke report several times a second."""
+        return self._replace_settings(report_progress=report)
+
+    def _replace_settings(self, **changes: Any) -> Self:
+        client = copy.copy(self)
+        client._settings = dataclasses.replace(self._settings, **changes)
+        return client
 
 
 class BaseMount:
@@ -67,6 +71,6 @@ class BaseMount:
         except NotFoundError:
             pass  # The block unmounted it.
         except SnapwsError as error:
-            (pending_error or error).add_note(f"the mount is kept at {str(self.path)!r}")
+            note_kept_mount(pending_error or error, self.path)
             if pending_error is None:
                 raise

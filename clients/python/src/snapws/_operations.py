@@ -6,16 +6,17 @@ import tempfile
 import uuid
 from collections.abc import Iterable, Mapping
 from dataclasses import asdict
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import BinaryIO, Literal, TypeAlias
 
 from . import results
-from ._protocol import Call, Message, Operation, StrPath
-from .errors import InvalidArgumentError
+from ._protocol import Call, Message, Operation, Reservation, StrPath, Wait
+from .errors import BusyError, InvalidArgumentError, SnapwsError, UnavailableError
 
 MergeMode: TypeAlias = Literal["text", "union"]
 _MERGE_MODES = {None: "MERGE_MODE_NONE", "text": "MERGE_MODE_TEXT", "union": "MERGE_MODE_UNION"}
+_DRAIN_POLL_SECONDS = 0.25
 
 
 def _encode_path(path: StrPath) -> str:
@@ -48,6 +49,10 @@ def _get_generation(message: Message) -> int:
     return int(message.get("generation", 0))
 
 
+def _get_time(message: Message, key: str) -> datetime:
+    return datetime.fromtimestamp(int(message.get(key, 0)) / 1e9, UTC)
+
+
 def _get_skipped(message: Message) -> list[results.SkippedPath]:
     return [results.SkippedPath(_get_path(item), item["reason"]) for item in message.get("skipped", [])]
 
@@ -69,6 +74,8 @@ def _decode_mount(message: Message) -> results.MountInfo:
         labels=message.get("labels", {}),
         backend=message.get("backend", ""),
         problem=message.get("problem", ""),
+        missing_bytes=int(message.get("missingBytes", 0)),
+        mounted_time=_get_time(message, "mountedNs"),
     )
 
 
@@ -79,9 +86,33 @@ def _decode_generation(message: Message) -> results.Generation:
         manifest=base64.b64decode(message.get("digest", "")).hex(),
         author=message.get("author", ""),
         message=message.get("message", ""),
-        time=datetime.fromtimestamp(int(message.get("timeNs", 0)) / 1e9, UTC),
+        time=_get_time(message, "timeNs"),
         request_id=message.get("requestKey", ""),
         tags=message.get("tags", []),
+        entry_count=int(message.get("entryCount", 0)),
+        total_bytes=int(message.get("totalBytes", 0)),
+    )
+
+
+def _decode_node(message: Message) -> results.Node:
+    return results.Node(
+        name=message["name"],
+        zone=message["zone"],
+        state=message["state"],
+        address=message.get("address", ""),
+        applied_index=int(message.get("appliedIndex", 0)),
+        membership=message.get("memberStatus", "VOTER").removeprefix("MEMBER_STATUS_").lower(),
+    )
+
+
+def _decode_open_mount(message: Message) -> results.OpenMount:
+    return results.OpenMount(
+        mount_id=base64.b64decode(message["mountId"]).hex(),
+        executor=message.get("executor", ""),
+        workspace=message.get("workspace", ""),
+        generation=_get_generation(message),
+        opened_time=_get_time(message, "openedNs"),
+        labels=message.get("labels", {}),
     )
 
 
@@ -133,7 +164,8 @@ def mount(
 def get_status(directory: StrPath) -> Operation[results.Status]:
     """List the mount's uncommitted changes."""
     response = yield Call("GetStatus", {"directory": _encode_directory(directory)})
-    return results.Status(_get_generation(response), _get_changes(response), _get_skipped(response))
+    problem = response.get("problem", "")
+    return results.Status(_get_generation(response), _get_changes(response), _get_skipped(response), problem)
 
 
 def commit(
@@ -147,8 +179,14 @@ def commit(
     allow_open_files: bool = False,
     to_fork: str = "",
     request_id: str = "",
+    reservation: Reservation | None = None,
+    provisional: bool = False,
 ) -> Operation[results.CommitResult]:
-    """Save the mount's changes as a new generation. After any error the mount keeps them."""
+    """Save the mount's changes as a new generation. After any error the mount keeps them.
+
+    reservation is the turn that the commit uses. provisional keeps a refusal from becoming
+    the result of request_id, for a caller that will run again.
+    """
     request = {
         "directory": _encode_directory(directory),
         "message": message,
@@ -158,6 +196,8 @@ def commit(
         "requireHead": require_head,
         "allowOpenFiles": allow_open_files,
         "toFork": to_fork,
+        "reservationId": reservation.reservation_id if reservation else "",
+        "provisional": provisional,
         "requestKey": request_id,
     }
     response = yield Call("Commit", request, is_mutation=True)
@@ -303,5 +343,70 @@ def verify(workspace: str = "") -> Operation[list[str]]:
 def get_cluster_status() -> Operation[results.ClusterStatus]:
     """Return the leader and the state of each storage node."""
     response = yield Call("GetClusterStatus", {})
-    nodes = [results.Node(item["name"], item["zone"], item["state"]) for item in response.get("nodes", [])]
-    return results.ClusterStatus(response.get("leader"), nodes)
+    return results.ClusterStatus(response.get("leader"), [_decode_node(item) for item in response.get("nodes", [])])
+
+
+def reserve(workspace: str, paths: Iterable[StrPath]) -> Operation[Reservation]:
+    """Wait in the workspace's queue for paths. The timeout bounds only the wait, and the caller releases the turn."""
+    request = {"workspace": workspace, "paths": _encode_paths(paths)}
+    reservation: Reservation = yield Call("HoldReservation", request, is_reservation=True)
+    return reservation
+
+
+def _set_draining(is_draining: bool) -> Operation[int]:
+    response = yield Call("SetDraining", {"draining": is_draining})
+    return int(response.get("mountCount", 0))
+
+
+def drain(*, wait: bool = False) -> Operation[int]:
+    """Stop this executor from taking new mounts, and return the number of its mounts.
+
+    With wait, return when none is left, or raise BusyError.
+    """
+    mount_count = yield from _set_draining(True)
+    while wait and mount_count:
+        yield Wait(_DRAIN_POLL_SECONDS)
+        try:
+            mount_count = yield from _set_draining(True)
+        except UnavailableError as error:
+            raise BusyError(f"the executor is draining, and last had {mount_count} mount(s): {error}") from error
+    return mount_count
+
+
+def cancel_drain() -> Operation[int]:
+    """Make this executor take new mounts again, and return the number of its mounts."""
+    return (yield from _set_draining(False))
+
+
+def cleanup(*, older_than: timedelta = timedelta(hours=24)) -> Operation[results.CleanupResult]:
+    """Unmount the old mounts that crashed runs left. One that is in use or has unsaved changes is kept."""
+    result = results.CleanupResult([], [])
+    for info in (yield from list_mounts()):
+        if datetime.now(UTC) - info.mounted_time >= older_than:
+            try:
+                yield from unmount(info.path)
+                result.unmounted.append(info.path)
+            except SnapwsError as error:
+                result.kept.append(results.KeptMount(info.path, error.code, str(error)))
+    return result
+
+
+def list_open_mounts() -> Operation[list[results.OpenMount]]:
+    """List the mounts of all executors."""
+    items: list[Message] = []
+    while True:
+        response = yield Call("ListOpenMounts", {"after": items[-1]["mountId"] if items else ""})
+        items += response.get("mounts", [])
+        if not response.get("more"):
+            return [_decode_open_mount(item) for item in items]
+
+
+def list_contended_paths() -> Operation[list[results.ContendedPath]]:
+    """List the cluster's most contended paths of the last hour, worst first."""
+    response = yield Call("ListContendedPaths", {})
+    return [
+        results.ContendedPath(
+            item["workspace"], _get_path(item), int(item.get("conflictCount", 0)), _get_time(item, "lastConflictNs")
+        )
+        for item in response.get("paths", [])
+    ]

@@ -1,22 +1,26 @@
-"""The Connect protocol with JSON messages, without any I/O on the socket."""
+"""The Connect protocol with JSON messages. It never blocks: it yields what the client must wait for.
+
+Each call has its own connection and uses HTTP/1.0, whose response is neither chunked nor followed by another.
+journal/python-client.md compares that with an HTTP library.
+"""
 
 import base64
+import contextlib
 import io
 import json
+import math
 import os
+import socket
 import struct
 import time
-import uuid
 from collections import defaultdict
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeAlias, TypeVar
-
-import httpx
+from typing import Any, Self, TypeAlias, TypeVar, cast
 
 from . import errors
-from .results import Conflict
+from .results import Conflict, Progress
 
 T = TypeVar("T")
 Message: TypeAlias = dict[str, Any]
@@ -24,6 +28,9 @@ StrPath: TypeAlias = str | os.PathLike[str]
 
 _SYSTEM_SOCKET = Path("/run/snapws/executor.sock")
 _MAX_SOCKET_PATH_BYTES = 107
+_MAX_TIMEOUT_MILLISECONDS = 10**10 - 1
+_RECEIVE_BYTES = 64 << 10
+_PROGRESS_INTERVAL_SECONDS = 0.2
 _ENVELOPE_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
 _FIXED_LENGTHS = {1: 8, 5: 4}
@@ -37,114 +44,236 @@ class Call:
     is_mutation: bool = False
     receive: Callable[[Message], object] | None = None
     """Set for a streaming call, and given each of its messages."""
+    is_reservation: bool = False
+    """The call is a stream that stays open after its first message. Its result is a Reservation."""
 
 
-Operation: TypeAlias = Generator[Call, Message, T]
-"""Yields calls and is sent their responses, so that the blocking and the asyncio client share it."""
+@dataclass(frozen=True)
+class RestartTimeout:
+    """Give the following calls the client's whole timeout again, but at most max_seconds."""
+
+    max_seconds: float = math.inf
+
+
+@dataclass(frozen=True)
+class Wait:
+    """Suspend the operation for at most seconds, until connection is ready. The result is whether it is."""
+
+    seconds: float
+    connection: socket.socket | None = None
+    is_writing: bool = False
+
+
+@dataclass(frozen=True)
+class Work:
+    """Call the user's function. The asyncio client also awaits its result."""
+
+    function: Callable[[], object]
+
+
+Operation: TypeAlias = Generator[Call | RestartTimeout | Wait | Work, Any, T]
+"""Yields steps, and receives the result or the exception of each, so that both clients share it."""
+
+
+class Reservation:
+    """A writer's turn on contended paths, until a commit uses it or it is released. A with block releases it."""
+
+    def __init__(self, reservation_id: str, connection: socket.socket) -> None:
+        self.reservation_id, self._connection = reservation_id, connection
+
+    def release(self) -> None:
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.release()
 
 
 def find_socket() -> Path:
     """Return $SNAPWS_SOCKET, else the development cluster's first executor, else the system's."""
-    if socket := os.environ.get("SNAPWS_SOCKET"):
-        return Path(socket)
+    if path := os.environ.get("SNAPWS_SOCKET"):
+        return Path(path)
     state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
     development_socket = state_directory / "snapws/dev/executor-0/socket"
     return _SYSTEM_SOCKET if not development_socket.exists() and _SYSTEM_SOCKET.exists() else development_socket
 
 
-class Endpoint:
-    """An executor's socket. address is short enough to connect to, until close is called."""
-
-    def __init__(self, socket: StrPath | None) -> None:
-        self.path = Path(socket or find_socket()).absolute()
-        self.address = str(self.path)
-        self._descriptor: int | None = None
-        if len(bytes(self.path)) > _MAX_SOCKET_PATH_BYTES and self.path.parent.is_dir():
-            self._descriptor = os.open(self.path.parent, os.O_PATH)
-            self.address = f"/proc/self/fd/{self._descriptor}/{self.path.name}"
-
-    def close(self) -> None:
-        if self._descriptor is not None:
-            os.close(self._descriptor)
-            self._descriptor = None
+@dataclass(frozen=True)
+class Settings:
+    socket_path: str
+    timeout: float = math.inf
+    report_progress: Callable[[Progress], object] | None = None
 
 
-class Exchange:
-    """One call's request, and the decoder of its response."""
-
-    def __init__(self, endpoint: Endpoint, call: Call, deadline: float | None) -> None:
-        self._endpoint, self._call = endpoint, call
-        self._buffer = bytearray()
-        self._is_complete = False
+def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Work, Any, T]:
+    """Make the calls of operation, and pass on its other steps."""
+    deadline = time.monotonic() + settings.timeout
+    resume: Callable[[Any], Any] = operation.send
+    outcome: object = None
+    while True:
         try:
-            body = json.dumps(call.message, ensure_ascii=False).encode()
-        except UnicodeEncodeError as error:
-            raise errors.InvalidArgumentError(f"names, labels and messages must be UTF-8: {error}") from error
-        headers = {"Content-Type": "application/json", "Snapws-Request-Id": uuid.uuid4().hex}
-        if call.receive:
-            headers["Content-Type"] = "application/connect+json"
-            body = _ENVELOPE_HEADER.pack(0, len(body)) + body
-        timeout = None
-        if deadline is not None:
-            timeout = deadline - time.monotonic()
-            if timeout <= 0:
-                raise errors.UnavailableError(f"the timeout expired before {call.method} was sent")
-            # The executor's deadline comes first, so that its verdict arrives in time.
-            headers["Connect-Timeout-Ms"] = str(max(1, int((timeout - min(timeout / 5, 1)) * 1000)))
-        self.request = httpx.Request(
-            "POST",
-            f"http://executor/snapws.v1.ExecutorService/{call.method}",
-            headers=headers,
-            content=body,
-            extensions={"timeout": httpx.Timeout(timeout).as_dict()},
-        )
-
-    def feed(self, response: httpx.Response, data: bytes) -> None:
-        self._buffer += data
-        while self._call.receive and response.is_success and len(self._buffer) >= _ENVELOPE_HEADER.size:
-            flags, length = _ENVELOPE_HEADER.unpack_from(self._buffer)
-            end = _ENVELOPE_HEADER.size + length
-            if len(self._buffer) < end:
-                return
-            message = json.loads(self._buffer[_ENVELOPE_HEADER.size : end])
-            del self._buffer[:end]
-            if not flags & _END_OF_STREAM:
-                self._call.receive(message)
-            elif "error" in message:
-                raise self._decode_error(message["error"])
+            step = resume(outcome)
+        except StopIteration as end:
+            return cast(T, end.value)
+        resume = operation.send
+        try:
+            if isinstance(step, Call):
+                outcome = yield from _Exchange(settings, step, deadline).run()
+            elif isinstance(step, RestartTimeout):
+                deadline = time.monotonic() + min(settings.timeout, step.max_seconds)
             else:
-                self._is_complete = True
+                outcome = yield step
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            resume, outcome = operation.throw, error
 
-    def finish(self, response: httpx.Response) -> Message:
-        if self._is_complete:
-            return {}
-        if response.headers.get("Content-Type") != "application/json":
-            raise self._describe_lost_reply(f"incomplete response with HTTP status {response.status_code}")
-        message: Message = json.loads(self._buffer)
-        if not response.is_success:
+
+class _Exchange:
+    """One call, on its own connection."""
+
+    def __init__(self, settings: Settings, call: Call, deadline: float) -> None:
+        self._settings, self._call, self._deadline = settings, call, deadline
+        self._is_stream = call.is_reservation or call.receive is not None
+        self._request_id = os.urandom(16).hex()
+        self._buffer = bytearray()
+        self._is_sent = False
+
+    def run(self) -> Generator[Wait, bool, Any]:
+        request = self._encode_request()
+        with self._connect() as self._connection:
+            yield from self._send(request)
+            while (header_length := self._buffer.find(b"\r\n\r\n")) < 0:
+                yield from self._receive()
+            status = bytes(self._buffer.split(b"\r\n", 1)[0].partition(b" ")[2]).decode(errors="replace")
+            del self._buffer[: header_length + 4]
+            if status.startswith("200") and self._is_stream:
+                return (yield from self._read_stream())
+            while (yield from self._receive(may_end=True)):
+                pass
+        try:
+            message: Message = json.loads(self._buffer)
+        except ValueError as error:
+            if self._buffer.startswith(b"404 page not found"):
+                raise errors.InternalError(f"the executor does not implement {self._call.method}") from None
+            raise self._describe_lost_reply(f"incomplete response with HTTP status {status}") from error
+        if not status.startswith("200"):
             raise self._decode_error(message)
         return message
 
-    def classify_failure(self, error: httpx.TransportError) -> errors.SnapwsError:
-        if not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout):
-            return self._describe_lost_reply(repr(error))
-        cause: BaseException | None = error
-        while cause and not isinstance(cause, PermissionError):
-            cause = cause.__cause__ or cause.__context__
-        error_class = errors.PermissionDeniedError if cause else errors.UnavailableError
-        return error_class(f"cannot connect to executor {str(self._endpoint.path)!r}: {error}")
+    def _encode_request(self) -> bytes:
+        try:
+            body = json.dumps(self._call.message, ensure_ascii=False).encode()
+        except UnicodeEncodeError as error:
+            raise errors.InvalidArgumentError(f"names, labels and messages must be UTF-8: {error}") from error
+        if self._is_stream:
+            body = _ENVELOPE_HEADER.pack(0, len(body)) + body
+        header = (
+            f"POST /snapws.v1.ExecutorService/{self._call.method} HTTP/1.0\r\n"
+            f"Content-Type: application/{'connect+json' if self._is_stream else 'json'}\r\n"
+            f"Content-Length: {len(body)}\r\nSnapws-Request-Id: {self._request_id}\r\n"
+        )
+        timeout = self._deadline - time.monotonic()
+        if timeout <= 0:
+            raise errors.UnavailableError(f"the timeout expired before {self._call.method} was sent")
+        if timeout < math.inf and not self._call.is_reservation:
+            # The executor's deadline comes first, so that its verdict arrives in time.
+            milliseconds = int((timeout - min(timeout / 5, 1)) * 1000)
+            header += f"Connect-Timeout-Ms: {min(max(milliseconds, 1), _MAX_TIMEOUT_MILLISECONDS)}\r\n"
+        return f"{header}\r\n".encode() + body
+
+    def _connect(self) -> socket.socket:
+        path = address = self._settings.socket_path
+        try:
+            with contextlib.ExitStack() as temporary, contextlib.ExitStack() as on_failure:
+                if len(os.fsencode(path)) > _MAX_SOCKET_PATH_BYTES:
+                    directory = os.open(os.path.dirname(path), os.O_PATH)
+                    temporary.callback(os.close, directory)
+                    address = f"/proc/self/fd/{directory}/{os.path.basename(path)}"
+                connection = on_failure.enter_context(socket.socket(socket.AF_UNIX))
+                connection.setblocking(False)
+                connection.connect(address)  # A Unix socket connects or fails at once.
+                on_failure.pop_all()
+                return connection
+        except OSError as error:
+            is_denied = isinstance(error, PermissionError)
+            error_class = errors.PermissionDeniedError if is_denied else errors.UnavailableError
+            raise error_class(f"cannot connect to executor {path!r}: {error}") from error
+
+    def _send(self, request: bytes) -> Generator[Wait, bool, None]:
+        remaining = memoryview(request)
+        while True:
+            try:
+                remaining = remaining[self._connection.send(remaining, socket.MSG_NOSIGNAL) :]
+            except OSError as error:
+                raise self._describe_lost_reply(str(error)) from error
+            if not remaining:
+                self._is_sent = True
+                return
+            yield from self._wait(is_writing=True)
+
+    def _receive(self, *, may_end: bool = False) -> Generator[Wait, bool, bool]:
+        """Append to the buffer, and return whether the response continues."""
+        yield from self._wait()
+        try:
+            data = self._connection.recv(_RECEIVE_BYTES)
+        except OSError as error:
+            raise self._describe_lost_reply(str(error)) from error
+        if not data and not may_end:
+            raise self._describe_lost_reply("the connection was closed")
+        self._buffer += data
+        return bool(data)
+
+    def _wait(self, *, is_writing: bool = False) -> Generator[Wait, bool, None]:
+        report = self._settings.report_progress
+        interval = _PROGRESS_INTERVAL_SECONDS if report else math.inf
+        while not (yield Wait(min(interval, self._deadline - time.monotonic()), self._connection, is_writing)):
+            if time.monotonic() >= self._deadline:
+                raise self._describe_lost_reply("the timeout expired")
+            if report:
+                call = Call("GetProgress", {"requestId": self._request_id})
+                try:
+                    progress = yield from _Exchange(Settings(self._settings.socket_path), call, self._deadline).run()
+                except errors.SnapwsError:
+                    continue  # The call itself reports any failure.
+                if phase := progress.get("phase"):
+                    report(Progress(phase, int(progress.get("doneBytes", 0)), int(progress.get("totalBytes", 0))))
+
+    def _read_bytes(self, length: int) -> Generator[Wait, bool, bytearray]:
+        while len(self._buffer) < length:
+            yield from self._receive()
+        data = self._buffer[:length]
+        del self._buffer[:length]
+        return data
+
+    def _read_stream(self) -> Generator[Wait, bool, Reservation | None]:
+        while True:
+            flags, length = _ENVELOPE_HEADER.unpack((yield from self._read_bytes(_ENVELOPE_HEADER.size)))
+            message = json.loads((yield from self._read_bytes(length)))
+            if flags & _END_OF_STREAM:
+                if "error" in message:
+                    raise self._decode_error(message["error"])
+                return None
+            if self._call.receive is None:
+                return Reservation(message["reservationId"], self._connection.dup())
+            self._call.receive(message)
 
     def _describe_lost_reply(self, reason: str) -> errors.SnapwsError:
-        error_class = errors.OutcomeUnknownError if self._call.is_mutation else errors.UnavailableError
-        return error_class(f"no reply from executor {str(self._endpoint.path)!r}: {reason}")
+        """The executor handles a request only once it has all of it."""
+        may_be_applied = self._call.is_mutation and self._is_sent
+        error_class = errors.OutcomeUnknownError if may_be_applied else errors.UnavailableError
+        return error_class(f"no reply from executor {self._settings.socket_path!r}: {reason}")
 
     def _decode_error(self, error: Message) -> errors.SnapwsError:
         for detail in error.get("details", []):
             if detail["type"] == "snapws.v1.Error":
                 return decode_error_detail(base64.b64decode(detail["value"] + "=="))
-        # The executor refuses a message that it cannot decode before it handles the call.
-        if error.get("code") == "invalid_argument":
-            return errors.InvalidArgumentError(error.get("message"))
+        # Connect itself refuses a request that is malformed or too large, before the executor handles it.
+        refusals = {"invalid_argument": errors.InvalidArgumentError, "resource_exhausted": errors.LimitExceededError}
+        if error_class := refusals.get(error.get("code", "")):
+            return error_class(error.get("message"))
         return self._describe_lost_reply(str(error))
 
 

@@ -1,18 +1,30 @@
 """The blocking client."""
 
-import contextlib
+import inspect
+import select
 from collections.abc import Callable
-from typing import Concatenate, ParamSpec, Self, TypeVar, cast
-
-import httpx
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
 from . import _operations as operations
-from ._base import CONNECTION_LIMITS, BaseClient, BaseMount, copy_documentation
-from ._protocol import Call, Exchange, Message, Operation, StrPath
+from . import _rerun
+from ._base import MAX_WAIT_SECONDS, BaseClient, BaseMount, copy_documentation
+from ._protocol import Operation, StrPath, Wait, Work, execute
 from .results import MountInfo
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+def _perform_step(step: Wait | Work) -> object:
+    if isinstance(step, Work):
+        if inspect.iscoroutine(result := step.function()):
+            result.close()
+            raise TypeError("work is a coroutine function, which needs AsyncClient")
+        return result
+    poller = select.poll()
+    if step.connection:
+        poller.register(step.connection, select.POLLOUT if step.is_writing else select.POLLIN)
+    return bool(poller.poll(min(max(step.seconds, 0), MAX_WAIT_SECONDS) * 1000))
 
 
 def _expose(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["Client", P], T]:
@@ -37,19 +49,13 @@ def _bind(operation: Callable[Concatenate[StrPath, P], Operation[T]]) -> Callabl
 
 
 class Client(BaseClient):
-    """A client of one executor, safe for use by several threads.
+    """A client of one executor, safe for use by several threads and after a fork.
 
     socket defaults to that of the command line. timeout bounds each operation in seconds, retries included.
     """
 
-    def __init__(self, socket: StrPath | None = None, *, timeout: float | None = None) -> None:
-        super().__init__(socket, timeout)
-        self._transport = httpx.HTTPTransport(uds=self._endpoint.address, limits=CONNECTION_LIMITS)
-
     def close(self) -> None:
-        """Close the connections. Mounts are not affected."""
-        self._transport.close()
-        self._endpoint.close()
+        """Do nothing: no connection outlives its call. Mounts are not affected."""
 
     def __enter__(self) -> Self:
         return self
@@ -58,24 +64,18 @@ class Client(BaseClient):
         self.close()
 
     def _execute(self, operation: Operation[T]) -> T:
-        deadline = self._get_deadline()
-        call = next(operation)
+        steps = execute(self._settings, operation)
+        resume: Callable[[Any], Wait | Work] = steps.send
+        outcome: object = None
         while True:
-            response = self._send(call, deadline)
             try:
-                call = operation.send(response)
+                step = resume(outcome)
             except StopIteration as end:
                 return cast(T, end.value)
-
-    def _send(self, call: Call, deadline: float | None) -> Message:
-        exchange = Exchange(self._endpoint, call, deadline)
-        try:
-            with contextlib.closing(self._transport.handle_request(exchange.request)) as response:
-                for data in response.iter_bytes():
-                    exchange.feed(response, data)
-        except httpx.TransportError as error:
-            raise exchange.classify_failure(error) from error
-        return exchange.finish(response)
+            try:
+                resume, outcome = steps.send, _perform_step(step)
+            except BaseException as error:
+                resume, outcome = steps.throw, error
 
     mount = _expose_mount(operations.mount)
     create = _expose(operations.create)
@@ -101,6 +101,13 @@ class Client(BaseClient):
     collect = _expose(operations.collect)
     verify = _expose(operations.verify)
     get_cluster_status = _expose(operations.get_cluster_status)
+    run = _expose(_rerun.run)
+    reserve = _expose(operations.reserve)
+    drain = _expose(operations.drain)
+    cancel_drain = _expose(operations.cancel_drain)
+    cleanup = _expose(operations.cleanup)
+    list_open_mounts = _expose(operations.list_open_mounts)
+    list_contended_paths = _expose(operations.list_contended_paths)
 
 
 class Mount(BaseMount):

@@ -1,6 +1,7 @@
 """One exception for each error code of the API."""
 
 from collections.abc import Sequence
+from pathlib import Path
 from typing import ClassVar
 
 from .results import Conflict
@@ -11,6 +12,8 @@ class SnapwsError(Exception):
 
     code: ClassVar[str] = "internal"
     retryable: ClassVar[bool] = False
+    kept_path: Path | None = None
+    """The mount that a run or a with block left in place, because it may hold unsaved work."""
 
 
 class NotFoundError(SnapwsError):
@@ -81,3 +84,9 @@ class OutcomeUnknownError(SnapwsError):
 
     code = "outcome_unknown"
     retryable = True
+
+
+def note_kept_mount(error: BaseException, path: Path) -> None:
+    error.add_note(f"the mount is kept at {str(path)!r}")
+    if isinstance(error, SnapwsError):
+        error.kept_path = path

@@ -46,6 +46,9 @@ class MountInfo:
     backend: str
     problem: str
     """Why the mount needs attention. Empty if it is healthy."""
+    missing_bytes: int
+    """The size of what the cache lacked when the mount began."""
+    mounted_time: datetime
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,8 @@ class Status:
     generation: int
     changes: list[Change]
     skipped: list[SkippedPath]
+    problem: str
+    """As in MountInfo."""
 
 
 @dataclass(frozen=True)
@@ -89,6 +94,8 @@ class Generation:
     time: datetime
     request_id: str
     tags: list[str]
+    entry_count: int
+    total_bytes: int
 
 
 @dataclass(frozen=True)
@@ -115,9 +122,71 @@ class Node:
     name: str
     zone: str
     state: Literal["ready", "recovering", "unreachable"]
+    address: str
+    applied_index: int
+    membership: Literal["voter", "joining", "leaving"]
 
 
 @dataclass(frozen=True)
 class ClusterStatus:
     leader: str | None
     nodes: list[Node]
+
+
+@dataclass(frozen=True)
+class RunResult:
+    base_generation: int
+    generation: int
+    changed: bool
+    attempts: int
+    """The number of deltas that storage judged."""
+    executions: int
+    """The number of calls of the work function."""
+    skipped: list[SkippedPath]
+    kept_path: Path | None
+    """A mount of the run that could not be removed."""
+
+
+@dataclass(frozen=True)
+class KeptMount:
+    path: Path
+    code: str
+    """The error code with which the unmount was refused."""
+    message: str
+
+
+@dataclass(frozen=True)
+class CleanupResult:
+    unmounted: list[Path]
+    kept: list[KeptMount]
+
+
+@dataclass(frozen=True)
+class OpenMount:
+    """A mount on any executor, as storage records it."""
+
+    mount_id: str
+    executor: str
+    workspace: str
+    generation: int
+    opened_time: datetime
+    labels: dict[str, str]
+
+
+@dataclass(frozen=True)
+class ContendedPath:
+    """A path on which commits were refused."""
+
+    workspace: str
+    path: str
+    conflict_count: int
+    last_conflict_time: datetime
+
+
+@dataclass(frozen=True)
+class Progress:
+    """The state of a long transfer. total_bytes is 0 if it is unknown."""
+
+    phase: str
+    done_bytes: int
+    total_bytes: int
