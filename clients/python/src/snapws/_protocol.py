@@ -27,6 +27,7 @@ Message: TypeAlias = dict[str, Any]
 StrPath: TypeAlias = str | os.PathLike[str]
 
 _SYSTEM_SOCKET = Path("/run/snapws/executor.sock")
+_SYSTEM_DIRECTORY = Path("/etc/snapws")
 _MAX_SOCKET_PATH_BYTES = 107
 _MAX_TIMEOUT_MILLISECONDS = 10**10 - 1
 _RECEIVE_BYTES = 64 << 10
@@ -97,7 +98,8 @@ def find_socket() -> Path:
         return Path(path)
     state_directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
     development_socket = state_directory / "snapws/dev/executor-0/socket"
-    return _SYSTEM_SOCKET if not development_socket.exists() and _SYSTEM_SOCKET.exists() else development_socket
+    is_installed = _SYSTEM_SOCKET.exists() or _SYSTEM_DIRECTORY.exists()  # The socket is absent during a restart.
+    return _SYSTEM_SOCKET if is_installed and not os.path.exists(development_socket) else development_socket
 
 
 @dataclass(frozen=True)
