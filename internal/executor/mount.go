@@ -189,7 +189,7 @@ func (s *service) publishInstance(ctx context.Context, next *instance) (err erro
 	next.snapshot, err = s.backend.Mount(ctx, s.newSpec(next))
 	s.mounting.Release(1)
 	if storeErr := <-stored; err == nil {
-		if err = cmp.Or(storeErr, next.checkCopiedBytes()); err != nil {
+		if err = cmp.Or(storeErr, next.checkCopiedBytes(), checkVisibleToCaller(ctx, string(next.record.GetDirectory()))); err != nil {
 			err = errors.Join(err, next.snapshot.Unmount(context.WithoutCancel(ctx), nil))
 		}
 	}

@@ -106,6 +106,7 @@ func addCaller(ctx context.Context, connection net.Conn) context.Context {
 	_ = raw.Control(func(descriptor uintptr) { // Without credentials every call is refused.
 		if peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
 			ctx = context.WithValue(ctx, callerKey{}, snapshot.Credentials{UID: peer.Uid, GID: peer.Gid, Groups: getPeerGroups(descriptor)})
+			ctx = context.WithValue(ctx, callerProcessKey{}, peer.Pid)
 		}
 	})
 	return ctx

@@ -117,6 +117,10 @@ func start(spec Spec) (*os.Process, error) {
 	} else if command.Dir = spec.Directory; spec.Owner != nil {
 		attributes.Credential = &syscall.Credential{Uid: spec.Owner.UID, Gid: spec.Owner.GID}
 	}
+	// Starting the command would blame its program for a missing directory.
+	if _, err := os.Stat(spec.Directory); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "the mount is not visible here; set TMPDIR to a directory that this process shares with the executor: %w", err)
+	}
 	// The helper reports a failure on this pipe, which a successful exec closes.
 	failureReader, failureWriter, err := os.Pipe()
 	if err != nil {

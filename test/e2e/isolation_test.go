@@ -45,6 +45,28 @@ func TestWriteChangesNeitherTwinNorOtherMountsNorCache(t *testing.T) {
 	})
 }
 
+// A supervisor under systemd's PrivateTmp has such a directory.
+func TestMountHiddenFromItsCallerIsRefused(t *testing.T) {
+	if !testcluster.HasPrivilege() {
+		t.Skip("the test creates a mount namespace, which needs CAP_SYS_ADMIN")
+	}
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		cluster := testcluster.Start(t, testcluster.Config{Backend: backend, StorageCount: 1, ExecutorCount: 1})
+		cluster.Create("ws", "")
+		parent, executor := cluster.NewDirectory(), cluster.Executors[0]
+		command := exec.CommandContext(t.Context(), "sh", "-c", `mount -t tmpfs private "$1" && mkdir "$1/run" && "$0" mount ws "$1/run"; TMPDIR="$1" "$0" run ws -- true`, cluster.Binary, parent)
+		command.Env, command.SysProcAttr = append(os.Environ(), "SNAPWS_SOCKET="+executor.Socket), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		output, err := command.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "its mount namespace has another directory there")
+		require.Contains(t, string(output), "the mount is not visible here")
+		mounts, err := executor.Client.ListMounts(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, mounts)
+		require.NoDirExists(t, parent+"/run")
+	})
+}
+
 // runScript runs a shell script in directory as owner, or as the caller if that is nil.
 func runScript(t *testing.T, directory string, owner *client.Owner, script string) string {
 	t.Helper()
