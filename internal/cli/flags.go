@@ -76,7 +76,8 @@ func addMergeFlag(command *cobra.Command, merge *client.MergeMode) {
 func addSizeFlag(flags *pflag.FlagSet, target *int64, name, usage string) {
 	flags.Func(name, usage, func(text string) error {
 		size, err := humanize.ParseBytes(text)
-		if err != nil || size == 0 || size > math.MaxInt64 {
+		// ParseBytes ignores commas, so it reads 1,5GB as 15GB.
+		if err != nil || size == 0 || size > math.MaxInt64 || strings.Contains(text, ",") {
 			return errors.New("expected a positive size, such as 1048576, 500MB or 200GiB")
 		}
 		*target = int64(size)
