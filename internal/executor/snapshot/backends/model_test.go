@@ -103,6 +103,23 @@ func newRandomOperation(random *rand.Rand, model string) operation {
 			_, err := file.WriteAt([]byte{value}, max(size-1, 0))
 			return err
 		})},
+		{"punch hole", edit(modified, func(file *os.File, size int64) error {
+			return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, size/2, size+1)
+		})},
+		{"write through a mapping", edit(modified, func(file *os.File, size int64) error {
+			mapping, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_WRITE, unix.MAP_SHARED)
+			if err != nil {
+				return err
+			}
+			mapping[0] = value
+			return unix.Munmap(mapping)
+		})},
+		{"extend by path", func(root string) error {
+			if err := os.Truncate(root+"/"+existing, 2*content.Size); err != nil {
+				return err
+			}
+			return tree.SetModifiedTime(root+"/"+existing, modified)
+		}},
 	}
 	result := operations[random.IntN(len(operations))]
 	result.description += fmt.Sprintf(" path=%q existing=%q other=%q", path, existing, other)
