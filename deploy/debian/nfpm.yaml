@@ -13,6 +13,7 @@ depends:
 contents:
   - { src: snapws, dst: /usr/bin/snapws }
   - { src: systemd/*.service, dst: /lib/systemd/system/ }
+  - { src: udev/*.rules, dst: /lib/udev/rules.d/ }
   - { src: config/*.toml, dst: /etc/snapws/, type: config|noreplace }
   - { src: completions/snapws.bash, dst: /usr/share/bash-completion/completions/snapws }
   - { src: completions/snapws.zsh, dst: /usr/share/zsh/vendor-completions/_snapws }
@@ -24,3 +25,4 @@ contents:
 scripts:
   postinstall: debian/postinst
   preremove: debian/prerm
+  postremove: debian/postrm

@@ -14,17 +14,23 @@ import (
 // systemSocket is where a packaged executor listens.
 const systemSocket = "/run/snapws/executor.sock"
 
+// systemDirectory marks an installed package. Its socket is absent while the executor restarts.
+const systemDirectory = "/etc/snapws"
+
 func (a *app) getSocket() string {
 	if socket := cmp.Or(a.socket, os.Getenv("SNAPWS_SOCKET")); socket != "" {
 		return socket
 	}
 	developmentSocket := devcluster.GetFirstSocket(devcluster.GetDefaultDirectory())
-	if _, err := os.Stat(developmentSocket); err != nil {
-		if _, err := os.Stat(systemSocket); err == nil {
-			return systemSocket
-		}
+	if !pathExists(developmentSocket) && (pathExists(systemSocket) || pathExists(systemDirectory)) {
+		return systemSocket
 	}
 	return developmentSocket
+}
+
+func pathExists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // newClientCommand is newCommand for a command that talks to an executor. It shows progress on a terminal.

@@ -191,6 +191,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		isReady.Store(true)
 		slog.Info("executor is ready", "name", s.name, "socket", config.SocketPath, "backend", s.backend.Name())
+		transport.NotifyServing()
 		return s.serveSocket(ctx, listener)
 	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

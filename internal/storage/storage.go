@@ -120,5 +120,6 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return transport.Serve(ctx, listener, self, mux) })
 	group.Go(func() error { return transport.ServeMetrics(ctx, config.MetricsAddress, api.checkReady) })
 	slog.Info("storage node started", "name", self.Name, "zone", self.Zone, "address", listener.Addr().String())
+	transport.NotifyServing()
 	return group.Wait()
 }
