@@ -81,7 +81,8 @@ type Config struct {
 	StateMachine      StateMachine
 	// Client reaches peers at "https://" + address over HTTP/1.1. Its Timeout is not used.
 	Client *http.Client
-	// CacheBytes bounds the state's block cache. The default is 384 MiB.
+	// CacheBytes bounds the state's block cache together with its two memtables of 64 MiB. The default is 224 MiB:
+	// the garbage collector doubles it, and the page cache serves a miss (journal/scale.md).
 	CacheBytes int64
 	// CheckpointBytes is the mean amount of log between flushes of the state. The default is 32 MiB.
 	CheckpointBytes int
@@ -150,7 +151,7 @@ type appliedVersion struct {
 
 // Open loads a node's log and state, and waits for disk space until ctx ends. The caller must then call Run, which closes them.
 func Open(ctx context.Context, config Config) (_ *Node, err error) {
-	config.CacheBytes = cmp.Or(config.CacheBytes, 384<<20)
+	config.CacheBytes = cmp.Or(config.CacheBytes, 224<<20)
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, 32<<20)
 	config.tableBytes = cmp.Or(config.tableBytes, 32<<20)
 	config.fs = cmp.Or(config.fs, vfs.Default)

@@ -37,7 +37,7 @@ const (
 // maxDuration caps clocks and settings at about 73 years, so that their sums cannot overflow.
 const maxDuration = math.MaxInt64 / 4
 
-const cachedRecordCount = 1 << 17
+const cachedRecordCount = 1 << 16
 
 // Machine applies log entries. It is not safe for concurrent use.
 type Machine struct {
