@@ -159,7 +159,7 @@ func checkIdentity(ctx context.Context, directory string) []Check {
 	}
 	expiry, expiryErr := self.GetExpiry()
 	membership, membershipErr := identity.ReadMembership(directory)
-	tlsConfig, tlsErr := self.NewClientConfig(identity.Storage)
+	tlsConfig, tlsErr := self.NewClientConfig(identity.Storage, "")
 	certificate := newCheck("certificate", fmt.Sprintf("%s %s in zone %s, valid until %s", self.Role, self.Name, self.Zone, expiry.Format(time.DateOnly)),
 		Failed, errors.Join(expiryErr, membershipErr, tlsErr))
 	if certificate.Status == Failed {

@@ -3,13 +3,12 @@
 package identity
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -67,6 +66,7 @@ type Identity struct {
 	Subject
 	ClusterID string
 	Directory string
+	loaded    atomic.Pointer[credentials]
 }
 
 // Load reads the identity in directory.
@@ -84,28 +84,6 @@ func Load(directory string) (*Identity, error) {
 	return identity, nil
 }
 
-func (i *Identity) loadConfig() (*tls.Config, error) {
-	nodePEM, nodeErr := os.ReadFile(filepath.Join(i.Directory, nodeFileName))
-	trustPEM, trustErr := os.ReadFile(filepath.Join(i.Directory, trustFileName))
-	if err := errors.Join(nodeErr, trustErr); err != nil {
-		return nil, fmt.Errorf("read the node identity: %w", err)
-	}
-	certificate, err := tls.X509KeyPair(nodePEM, nodePEM)
-	if err != nil {
-		return nil, fmt.Errorf("parse %s in %q: %w", nodeFileName, i.Directory, err)
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(trustPEM) {
-		return nil, fmt.Errorf("%s in %q has no certificate", trustFileName, i.Directory)
-	}
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate},
-		RootCAs: roots, ClientCAs: roots, ClientAuth: tls.RequireAndVerifyClientCert,
-		// Full records from the start: bulk streams are short and run inside a data center.
-		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
-	}, nil
-}
-
 // GetExpiry returns when the current certificate expires.
 func (i *Identity) GetExpiry() (time.Time, error) {
 	config, err := i.loadConfig()
@@ -113,24 +91,6 @@ func (i *Identity) GetExpiry() (time.Time, error) {
 		return time.Time{}, err
 	}
 	return config.Certificates[0].Leaf.NotAfter, nil
-}
-
-// NewServerConfig returns a configuration that accepts only clients of this cluster.
-func (i *Identity) NewServerConfig() *tls.Config {
-	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return i.loadConfig() },
-	}
-}
-
-// NewClientConfig returns the configuration for one connection to a server of this cluster that has serverRole.
-func (i *Identity) NewClientConfig(serverRole Role) (*tls.Config, error) {
-	config, err := i.loadConfig()
-	if err != nil {
-		return nil, err
-	}
-	config.ServerName = serverRole.getServerName()
-	return config, nil
 }
 
 // WriteMembership stores the storage nodes that the node in directory contacts at start.

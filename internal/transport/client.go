@@ -1,5 +1,5 @@
-// Package transport carries HTTP between nodes over mutual TLS. It uses HTTP/1.1,
-// whose parallel connections move bulk bytes several times faster than HTTP/2 streams.
+// Package transport carries HTTP between nodes over mutual TLS. Bulk bytes use HTTP/1.1, whose parallel connections
+// are several times faster than HTTP/2 streams. Concurrent commands share one HTTP/2 connection. See journal/overload.md.
 package transport
 
 import (
@@ -21,7 +21,7 @@ const (
 	dialTimeout = 5 * time.Second
 	// unacknowledgedTimeout ends a connection to a silent host, which TCP would retry for 15 minutes.
 	unacknowledgedTimeout = 20 * time.Second
-	clientIdleTimeout     = 60 * time.Second
+	poolIdleTimeout       = 60 * time.Second
 	maxIdlePerHost        = 256
 )
 
@@ -40,33 +40,48 @@ func WithRequestID(ctx context.Context, requestID string) context.Context {
 
 // NewClient returns a client for servers that have serverRole, at "https://" + address.
 func NewClient(self *identity.Identity, serverRole identity.Role) *http.Client {
-	var gate dialGate
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		finish, err := gate.admitDial(ctx, address)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
-		}
-		defer finish()
-		config, err := self.NewClientConfig(serverRole)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
-		}
-		dialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: dialTimeout, Control: setUnacknowledgedTimeout}}
-		connection, err := dialer.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
-		}
-		return connection, nil
-	}
-	return &http.Client{Transport: versionSender{requestContextSender{&http.Transport{
-		DialTLSContext: dial, MaxIdleConnsPerHost: maxIdlePerHost, IdleConnTimeout: clientIdleTimeout, DisableCompression: true,
-	}}}}
+	return &http.Client{Transport: versionSender{newMultiplexer(dialer{self: self, serverRole: serverRole})}}
 }
 
-func setUnacknowledgedTimeout(_, _ string, connection syscall.RawConn) error {
-	var optionErr error
-	err := connection.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
-	})
-	return errors.Join(err, optionErr)
+type dialer struct {
+	self       *identity.Identity
+	serverRole identity.Role
+}
+
+// newPool returns an HTTP/1.1 transport.
+func (d dialer) newPool() http.RoundTripper {
+	var gate dialGate
+	return requestContextSender{&http.Transport{
+		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			finish, err := gate.admitDial(ctx, address)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
+			}
+			defer finish()
+			return d.dialTLS(ctx, address, unacknowledgedTimeout)
+		},
+		MaxIdleConnsPerHost: maxIdlePerHost, IdleConnTimeout: poolIdleTimeout, DisableCompression: true,
+	}}
+}
+
+// dialTLS offers protocols by ALPN. The connection ends once sent bytes stay unacknowledged for userTimeout.
+func (d dialer) dialTLS(ctx context.Context, address string, userTimeout time.Duration, protocols ...string) (net.Conn, error) {
+	config, err := d.self.NewClientConfig(d.serverRole, address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
+	}
+	config.NextProtos = protocols
+	setUserTimeout := func(_, _ string, connection syscall.RawConn) error {
+		var optionErr error
+		err := connection.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
+		})
+		return errors.Join(err, optionErr)
+	}
+	tlsDialer := tls.Dialer{Config: config, NetDialer: &net.Dialer{Timeout: dialTimeout, Control: setUserTimeout}}
+	connection, err := tlsDialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotConnected, err)
+	}
+	return connection, nil
 }

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// serverIdleTimeout exceeds clientIdleTimeout, so a client never sends on a connection that the server is closing.
-	serverIdleTimeout = 2 * clientIdleTimeout
+	// serverIdleTimeout exceeds those of the clients, so a client never sends on a connection that the server is closing.
+	serverIdleTimeout = 2 * sharedIdleTimeout
 	headerTimeout     = 30 * time.Second
 	shutdownTimeout   = 200 * time.Millisecond
 )
@@ -53,6 +53,7 @@ func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, 
 	defer cancel()
 	go reportExpiry(ctx, self)
 	return ServeHTTP(ctx, tls.NewListener(limitAcceptRate(listener), self.NewServerConfig()), &http.Server{
+		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: 4<<20 - 1},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if checkVersion(writer, request) {
 				peer := identity.GetSubject(request.TLS.PeerCertificates[0])

@@ -11,7 +11,7 @@ const (
 	protocolVersion = "1"
 )
 
-type versionSender struct{ requestContextSender }
+type versionSender struct{ *multiplexer }
 
 func (s versionSender) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
@@ -19,7 +19,7 @@ func (s versionSender) RoundTrip(request *http.Request) (*http.Response, error) 
 	if requestID, ok := request.Context().Value(requestIDKey{}).(string); ok {
 		request.Header.Set(RequestIDHeader, requestID)
 	}
-	response, err := s.requestContextSender.RoundTrip(request)
+	response, err := s.multiplexer.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusUpgradeRequired {
 		_ = response.Body.Close()
 		return nil, fmt.Errorf("%w: %s uses protocol version %q and this node uses %q; upgrade the older one",
