@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
@@ -17,6 +18,9 @@ const (
 	requestBudgetBytes   = 256 << 20
 	requestOverheadBytes = 32 << 10
 	maxManifestStreams   = 16
+	// maxOpeningMounts bounds the new work that the leader starts at once. Further mounts wait in order and cost no processor time,
+	// so under overload the commits of running work and Raft's messages keep their latency. See journal/overload.md.
+	maxOpeningMounts = 64
 	// admissionTimeout is how long a request waits for capacity before it is refused.
 	admissionTimeout = 100 * time.Millisecond
 )
@@ -32,6 +36,19 @@ func acquireCapacity(ctx context.Context, capacity *semaphore.Weighted, weight i
 		return apierror.New(apierror.Busy, "the storage node is overloaded")
 	}
 	return nil
+}
+
+// admitCommand waits for the command's turn. The caller calls finish once the command has been applied.
+func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish func(), err error) {
+	if command.GetOpenMount() == nil {
+		return s.admitCommit(ctx, command.GetCommit())
+	}
+	waitingMountCount.Inc()
+	defer waitingMountCount.Dec()
+	if err := s.mountSlots.Acquire(ctx, 1); err != nil {
+		return nil, apierror.New(apierror.Busy, "the leader is overloaded: %w", err)
+	}
+	return func() { s.mountSlots.Release(1) }, nil
 }
 
 // limitRequestBytes refuses a request before its body is read, once the running ones fill the budget.

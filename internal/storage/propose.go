@@ -48,7 +48,7 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 		// An earlier attempt may have been applied, so only the log can refuse for good (I5).
 		command.Rejection = apierror.ToProto(err)
 	}
-	finish, err := s.admitCommit(ctx, command.GetCommit())
+	finish, err := s.admitCommand(ctx, command)
 	if err != nil {
 		return nil, err
 	}

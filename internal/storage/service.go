@@ -17,6 +17,7 @@ import (
 	"github.com/quillfern/snapws/internal/storage/reservation"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/verify"
+	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -34,13 +35,16 @@ type service struct {
 	clock        clockSource
 	// manifestSlots bounds the whole manifests being sent.
 	manifestSlots *semaphore.Weighted
-	isDiskFull    atomic.Bool
+	// mountSlots bounds the OpenMount commands in progress.
+	mountSlots *semaphore.Weighted
+	isDiskFull atomic.Bool
 }
 
 func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store) *service {
 	return &service{
 		config: config, self: self, replica: local, packs: packs,
 		reservations: reservation.NewQueue(), contention: newContentionTable(), manifestSlots: semaphore.NewWeighted(maxManifestStreams),
+		mountSlots: semaphore.NewWeighted(maxOpeningMounts),
 	}
 }
 
@@ -92,7 +96,12 @@ func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 	return s.verifier.Verify(ctx, request)
 }
 
-func (s *service) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+	if leaderID := request.GetKnownLeaderId(); leaderID != 0 {
+		ctx, cancel := context.WithTimeout(ctx, storageclient.LongPollPeriod)
+		defer cancel()
+		_ = s.replica.WaitForOtherLeader(ctx, leaderID) // An unchanged status is an answer too.
+	}
 	status := s.replica.Status()
 	configuration, membershipIndex := s.replica.GetNewestConfiguration()
 	member := redundancy.FindMember(configuration.GetMembership(), s.replica.nodeID)

@@ -37,7 +37,9 @@ type node struct {
 	member *pb.Member
 	api    pbconnect.StorageServiceClient
 	// suspectUntil and nextPollAt are guarded by Client.mutex.
-	suspectUntil, nextPollAt time.Time
+	suspectUntil time.Time
+	// nextPollAt is by the known leader's ID in the poll, because a long poll reports only another leader.
+	nextPollAt map[uint64]time.Time
 }
 
 // Client is safe for concurrent use.
@@ -73,7 +75,7 @@ func (c *Client) setMembership(membership *pb.Membership) bool {
 	for _, member := range membership.GetMembers() {
 		existing := c.findNode(member.GetId())
 		if existing == nil || existing.member.GetAddress() != member.GetAddress() {
-			existing, changed = &node{member: member, api: pbconnect.NewStorageServiceClient(c.httpClient, "https://"+member.GetAddress(), withoutCompression)}, true
+			existing, changed = &node{member: member, nextPollAt: map[uint64]time.Time{}, api: pbconnect.NewStorageServiceClient(c.httpClient, "https://"+member.GetAddress(), withoutCompression)}, true
 		}
 		nodes = append(nodes, existing)
 	}
@@ -157,12 +159,14 @@ func (c *Client) Run(ctx context.Context) error {
 
 // Refresh reads the membership, the leader and the log clock from one node.
 func (c *Client) Refresh(ctx context.Context) error {
-	_, err := Read(ctx, c, c.getNodeStatus)
+	_, err := Read(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
+		return c.getNodeStatus(ctx, api, 0)
+	})
 	return err
 }
 
-func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
-	status, err := api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageServiceClient, knownLeaderID uint64) (*pb.GetNodeStatusResponse, error) {
+	status, err := api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{KnownLeaderId: knownLeaderID})
 	if err != nil {
 		return nil, err
 	}

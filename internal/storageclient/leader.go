@@ -18,6 +18,9 @@ const (
 	minPollInterval = 50 * time.Millisecond
 	maxPollInterval = time.Second
 	pollTimeout     = 5 * time.Second
+	// LongPollPeriod is how long a node delays its answer to a poll while it knows of no other leader than the client.
+	// A slow leader thus causes few polls, and a new one is reported at once.
+	LongPollPeriod = 2 * time.Second
 	// pollDelayFactor times a poll's latency passes before the same node is polled again.
 	pollDelayFactor = 8
 )
@@ -140,22 +143,29 @@ func (c *Client) watchLeader(ctx context.Context, target *node) error {
 func (c *Client) pollLeader(ctx context.Context, excluded *node, interval time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	start := time.Now()
+	start, knownID := time.Now(), uint64(0)
+	if excluded != nil && len(c.nodes) > 1 {
+		knownID = excluded.member.GetId()
+	}
 	candidates := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool {
-		return n == excluded && len(c.nodes) > 1 || start.Before(n.nextPollAt)
+		return n.member.GetId() == knownID || start.Before(n.nextPollAt[knownID])
 	})
 	if start.Sub(c.leader.polledAt) < interval || len(candidates) == 0 {
 		return
 	}
 	target := candidates[rand.IntN(len(candidates))]
-	c.leader.polledAt, target.nextPollAt = start, start.Add(pollTimeout)
+	c.leader.polledAt, target.nextPollAt[knownID] = start, start.Add(pollTimeout)
 	go func() {
 		// Cancelling the poll with its call would close a pooled connection.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 		defer cancel()
-		_, _ = c.getNodeStatus(ctx, target.api) // The next poll asks another node.
+		_, _ = c.getNodeStatus(ctx, target.api, knownID) // The next poll asks another node.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		target.nextPollAt = time.Now().Add(min(pollDelayFactor*time.Since(start), maxPollInterval))
+		latency := time.Since(start)
+		if knownID != 0 && latency >= LongPollPeriod {
+			latency -= LongPollPeriod
+		}
+		target.nextPollAt[knownID] = time.Now().Add(min(pollDelayFactor*latency, maxPollInterval))
 	}()
 }

@@ -1298,7 +1298,9 @@ func (x *ListContendedPathsResponse) GetPaths() []*ContendedPath {
 }
 
 type GetNodeStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the node delays its answer for up to 2 s, until it knows of a leader other than this one.
+	KnownLeaderId uint64 `protobuf:"varint,1,opt,name=known_leader_id,json=knownLeaderId,proto3" json:"known_leader_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1333,13 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 	return file_storage_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetNodeStatusRequest) GetKnownLeaderId() uint64 {
+	if x != nil {
+		return x.KnownLeaderId
+	}
+	return 0
 }
 
 type GetNodeStatusResponse struct {
@@ -1825,8 +1834,9 @@ const file_storage_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xeb\x01\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\">\n" +
+	"\x14GetNodeStatusRequest\x12&\n" +
+	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\"\xeb\x01\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +

@@ -57,7 +57,7 @@ func (n *Node) runQueuedEvents() {
 // finishShutdown refuses the queued proposals, and flushes the state so that the next boot has
 // little to apply again.
 func (n *Node) finishShutdown(ctx context.Context) error {
-	n.status.Store(&replica.Status{LeaderID: n.core.Status().LeaderID})
+	n.publishStatus(replica.Status{LeaderID: n.core.Status().LeaderID})
 	for range len(n.proposals) {
 		(<-n.proposals).finish(nil, ErrNotLeader)
 	}
@@ -89,8 +89,8 @@ func (n *Node) dispatchOutput() replica.Status {
 		n.reads[0].index <- output.ReadIndex
 		n.reads = n.reads[1:]
 	}
-	if status != *n.status.Load() {
-		n.status.Store(new(status))
+	if status != n.status.Load().Status {
+		n.publishStatus(status)
 		recordStatus(status)
 		if !status.IsLeader && !status.IsChangingLeader {
 			n.waiters.failAll()

@@ -139,13 +139,19 @@ type Node struct {
 	stateMutex     sync.Mutex // serializes apply and the installation of a snapshot
 	unflushedBytes int
 	applied        atomic.Pointer[appliedVersion]
-	status         atomic.Pointer[replica.Status]
+	status         atomic.Pointer[statusVersion]
 	known          atomic.Pointer[pb.KnownConfiguration]
 }
 
 // appliedVersion is the visible state's position. superseded is closed when the state advances.
 type appliedVersion struct {
 	*pb.AppliedState
+	superseded chan struct{}
+}
+
+// statusVersion is the core's latest status. superseded is closed when that changes.
+type statusVersion struct {
+	replica.Status
 	superseded chan struct{}
 }
 
@@ -204,7 +210,7 @@ func Open(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	n.transport = newTransport(n, clusterID)
 	n.known.Store(known)
-	n.status.Store(&replica.Status{})
+	n.publishStatus(replica.Status{})
 	n.publishApplied(applied)
 	return n, nil
 }
@@ -225,7 +231,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.stop(context.Cause(workerContext))
 	n.usersMutex.Unlock()
 	_ = group.Wait() // its error is the cause of workerContext
-	n.status.Store(&replica.Status{})
+	n.publishStatus(replica.Status{})
 	n.users.Wait()
 	n.sessions.closeAll()
 	if err := context.Cause(n.lifetime); !errors.Is(err, ErrStopped) {
@@ -277,6 +283,22 @@ func (n *Node) GetNewestConfiguration() (configuration *pb.Configuration, index 
 		return known, known.GetPosition().GetIndex()
 	}
 	return applied.GetConfiguration(), applied.GetPosition().GetIndex()
+}
+
+func (n *Node) publishStatus(status replica.Status) {
+	if previous := n.status.Swap(&statusVersion{status, make(chan struct{})}); previous != nil {
+		close(previous.superseded)
+	}
+}
+
+// WaitForOtherLeader returns once the node knows of a leader that is not leaderID.
+func (n *Node) WaitForOtherLeader(ctx context.Context, leaderID uint64) error {
+	for status := n.status.Load(); status.LeaderID == 0 || status.LeaderID == leaderID; status = n.status.Load() {
+		if _, err := receive(ctx, n, status.superseded); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // View calls read with a consistent snapshot of the applied state. The state may be stale: call
