@@ -21,6 +21,8 @@ const (
 	// maxOpeningMounts bounds the new work that the leader starts at once. Further mounts wait in order and cost no processor time,
 	// so under overload the commits of running work and Raft's messages keep their latency. See journal/overload.md.
 	maxOpeningMounts = 64
+	// maxWaitingMounts leaves half of requestBudgetBytes to other requests.
+	maxWaitingMounts = requestBudgetBytes / requestOverheadBytes / 2
 	// admissionTimeout is how long a request waits for capacity before it is refused.
 	admissionTimeout = 100 * time.Millisecond
 )
@@ -43,6 +45,10 @@ func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish
 	if command.GetOpenMount() == nil {
 		return s.admitCommit(ctx, command.GetCommit())
 	}
+	if err := acquireCapacity(ctx, s.mountQueueSlots, 1); err != nil {
+		return nil, err
+	}
+	defer s.mountQueueSlots.Release(1)
 	waitingMountCount.Inc()
 	defer waitingMountCount.Dec()
 	if err := s.mountSlots.Acquire(ctx, 1); err != nil {

@@ -35,6 +35,9 @@ func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {
 		start := time.Now()
 		response, err := next(ctx, request)
 		method, duration, level := path.Base(request.Spec().Procedure), time.Since(start), slog.LevelDebug
+		if poll, isPoll := request.Any().(*pb.GetNodeStatusRequest); isPoll && poll.GetKnownLeaderId() != 0 {
+			method = "LongPollLeader" // Its duration is no latency.
+		}
 		requestDuration.WithLabelValues(method).Observe(duration.Seconds())
 		if apierror.HasCode(err, apierror.Internal) || apierror.HasCode(err, apierror.NoSpace) {
 			level = slog.LevelWarn

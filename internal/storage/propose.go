@@ -141,6 +141,11 @@ func (s *service) readCatchUp(request *pb.ProposeRequest, result *pb.Result) *pb
 	if request.GetCachedGeneration() == 0 || string(request.GetCachedWorkspaceId()) != string(workspaceID) {
 		return nil
 	}
+	// While mounts wait for this node, a follower computes the difference.
+	if !s.mountSlots.TryAcquire(1) {
+		return nil
+	}
+	defer s.mountSlots.Release(1)
 	page, _ := queryState(s.replica, func(view *state.View) (*pb.ManifestPage, error) {
 		return view.ReadSmallDifference(&pb.ReadManifestRequest{
 			WorkspaceId: workspaceID, FromGeneration: request.GetCachedGeneration(),

@@ -35,16 +35,16 @@ type service struct {
 	clock        clockSource
 	// manifestSlots bounds the whole manifests being sent.
 	manifestSlots *semaphore.Weighted
-	// mountSlots bounds the OpenMount commands in progress.
-	mountSlots *semaphore.Weighted
-	isDiskFull atomic.Bool
+	// mountSlots bounds the OpenMount commands in progress, and mountQueueSlots those that wait.
+	mountSlots, mountQueueSlots *semaphore.Weighted
+	isDiskFull                  atomic.Bool
 }
 
 func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store) *service {
 	return &service{
 		config: config, self: self, replica: local, packs: packs,
 		reservations: reservation.NewQueue(), contention: newContentionTable(), manifestSlots: semaphore.NewWeighted(maxManifestStreams),
-		mountSlots: semaphore.NewWeighted(maxOpeningMounts),
+		mountSlots: semaphore.NewWeighted(maxOpeningMounts), mountQueueSlots: semaphore.NewWeighted(maxWaitingMounts),
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -62,6 +64,7 @@ func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context
 		if target == nil {
 			target = c.listNodes()[0]
 		}
+		start := time.Now()
 		attemptContext, cancel := context.WithCancelCause(ctx)
 		watcher := time.AfterFunc(minPollInterval, func() { cancel(c.watchLeader(attemptContext, target)) })
 		result, err := call(attemptContext, target.api)
@@ -80,7 +83,10 @@ func CallLeader[T any](ctx context.Context, c *Client, call func(context.Context
 		if cause := context.Cause(attemptContext); apierror.HasCode(cause, apierror.Unavailable) && !errors.Is(cause, context.Canceled) && ctx.Err() == nil {
 			return result, cause
 		}
-		if failure.Code != apierror.Busy && ctx.Err() == nil {
+		// A timeout does not discard a guess that another node confirmed meanwhile.
+		guess, _ = c.getLeaderGuess()
+		isSlow := connect.CodeOf(err) == connect.CodeDeadlineExceeded && guess.confirmedAt.After(start) && guess.confirmedID == target.member.GetId()
+		if failure.Code != apierror.Busy && !isSlow && ctx.Err() == nil {
 			c.suspectNodeUnlessFollower(target, failure)
 			// A node that knows no leader may be cut off or recovering, and would be the next target again.
 			if !c.redirectLeader(target.member.GetId(), failure.LeaderID) || failure.LeaderID == 0 {
