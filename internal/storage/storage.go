@@ -21,6 +21,7 @@ import (
 	"github.com/quillfern/snapws/internal/packclient"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
+	"github.com/quillfern/snapws/internal/storage/linkpacer"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -61,7 +62,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	httpClient := transport.NewClient(self, identity.Storage)
+	pacer := linkpacer.New()
+	httpClient := pacer.WrapClient(transport.NewClient(self, identity.Storage))
 	client, err := storageclient.New(self, httpClient)
 	if err != nil {
 		return err
@@ -117,7 +119,8 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return client.Run(ctx) })
 	group.Go(func() error { return api.runLeaderDuties(ctx) })
 	group.Go(func() error { return api.monitorDisk(ctx) })
-	group.Go(func() error { return transport.Serve(ctx, listener, self, mux) })
+	group.Go(func() error { return transport.Serve(ctx, listener, self, pacer.WrapHandler(mux)) })
+	group.Go(func() error { return pacer.Run(ctx) })
 	group.Go(func() error { return transport.ServeMetrics(ctx, config.MetricsAddress, api.checkReady) })
 	slog.Info("storage node started", "name", self.Name, "zone", self.Zone, "address", listener.Addr().String())
 	transport.NotifyServing()

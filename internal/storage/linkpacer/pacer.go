@@ -1,0 +1,150 @@
+// Package linkpacer keeps a storage node's bulk transfers from filling the queue of its network link, behind
+// which Raft's heartbeats would miss the election timeout. See journal/overload.md.
+//
+// The signal is how long the peers' kernels take to acknowledge Raft's bytes. It covers both directions and
+// packet loss, needs no probe, and does not depend on either node's processors.
+package linkpacer
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/metrics"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// idleTicks without a transfer stop the ticks.
+	idleTicks = 50
+
+	// The rates are in bytes a second, and apply to each direction.
+	initialRate = 32 << 20
+	minRate     = 4 << 20
+	// The rate grows by slowGrowth a tick for slowGrowthPeriod after congestion, and otherwise by fastGrowth.
+	slowGrowth       = 1.025
+	fastGrowth       = 1.15
+	slowGrowthPeriod = 1500 * time.Millisecond
+
+	pieceBytes    = 64 << 10
+	minBurstBytes = 8 * pieceBytes
+)
+
+var (
+	rateGauge = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "snapws_link_rate_bytes", Help: "The current limit on bulk bytes a second, in each direction.",
+	})
+	congestionCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_link_congestions_total", Help: "Times that bulk transfers paused because Raft's bytes were delayed.",
+	})
+)
+
+// Pacer pauses bulk transfers while Raft's bytes are delayed, and then resumes them at half the rate.
+// It does nothing while no Raft stream leaves the machine.
+type Pacer struct {
+	streams         streamMonitor
+	egress, ingress direction
+	isPaused        atomic.Bool
+	wakeup          chan struct{}
+	// congestionTime is used only by Run.
+	congestionTime time.Time
+}
+
+type direction struct {
+	// turn admits one waiter to the limiter at a time, so that a new rate or a pause applies to all others.
+	turn      *semaphore.Weighted
+	limiter   *rate.Limiter
+	byteCount atomic.Int64
+	// throughput is a moving average. It is used only by Run.
+	throughput float64
+}
+
+// New returns a Pacer, whose Run method must be called.
+func New() *Pacer {
+	p := &Pacer{wakeup: make(chan struct{}, 1)}
+	for _, d := range []*direction{&p.egress, &p.ingress} {
+		d.turn, d.limiter = semaphore.NewWeighted(1), rate.NewLimiter(initialRate, minBurstBytes)
+	}
+	return p
+}
+
+// Run adjusts the rate until ctx ends.
+func (p *Pacer) Run(ctx context.Context) error {
+	defer p.isPaused.Store(false)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-p.wakeup:
+		}
+		for idleCount := 0; ctx.Err() == nil && (idleCount < idleTicks || p.isPaused.Load()); idleCount++ {
+			start := time.Now()
+			time.Sleep(tickInterval)
+			if p.adjustRate(p.streams.checkCongestion(time.Now()), time.Since(start)) > 0 {
+				idleCount = 0
+			}
+		}
+	}
+}
+
+// adjustRate takes one tick, and returns its throughput in the busier direction.
+func (p *Pacer) adjustRate(isCongested bool, elapsed time.Duration) (throughput float64) {
+	for _, d := range []*direction{&p.egress, &p.ingress} {
+		current := float64(d.byteCount.Swap(0)) / elapsed.Seconds()
+		d.throughput += (current - d.throughput) / 4
+		throughput = max(throughput, current)
+	}
+	limit, wasPaused := float64(p.egress.limiter.Limit()), p.isPaused.Swap(isCongested)
+	switch {
+	case isCongested:
+		if p.congestionTime = time.Now(); !wasPaused {
+			congestionCount.Inc()
+			limit = max(min(limit, max(p.egress.throughput, p.ingress.throughput))/2, minRate)
+		}
+	case throughput < 0.8*limit: // A rate that is not in use has not been tested.
+	case time.Since(p.congestionTime) < slowGrowthPeriod:
+		limit *= slowGrowth
+	default:
+		limit *= fastGrowth
+	}
+	rateGauge.Set(limit)
+	for _, d := range []*direction{&p.egress, &p.ingress} {
+		d.limiter.SetLimit(rate.Limit(limit))
+		d.limiter.SetBurst(max(int(limit*tickInterval.Seconds()/4), minBurstBytes))
+	}
+	return throughput
+}
+
+// transfer is one request's or response's body.
+type transfer struct {
+	ctx       context.Context
+	pacer     *Pacer
+	direction *direction
+	byteCount int
+}
+
+// waitForPiece takes at most pieceBytes. The first piece counts but never waits, so small requests keep their latency.
+func (t *transfer) waitForPiece(byteCount int) error {
+	d := t.direction
+	select {
+	case t.pacer.wakeup <- struct{}{}:
+	default:
+	}
+	defer d.byteCount.Add(int64(byteCount))
+	if t.byteCount += byteCount; t.byteCount <= pieceBytes {
+		d.limiter.AllowN(time.Now(), byteCount)
+		return nil
+	}
+	if err := d.turn.Acquire(t.ctx, 1); err != nil {
+		return err
+	}
+	defer d.turn.Release(1)
+	for t.pacer.isPaused.Load() && t.ctx.Err() == nil {
+		time.Sleep(tickInterval / 4)
+	}
+	return d.limiter.WaitN(t.ctx, byteCount)
+}

@@ -1,0 +1,145 @@
+package linkpacer
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// simulatedLink is a FIFO queue without a bound, in virtual time.
+type simulatedLink struct {
+	bytesPerSecond float64
+
+	mutex     sync.Mutex
+	drainTime time.Time
+	sentBytes int
+	maxDelay  time.Duration
+}
+
+// enqueue returns when the bytes will have arrived.
+func (l *simulatedLink) enqueue(byteCount int) time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delay := max(time.Until(l.drainTime), 0) + time.Duration(float64(byteCount)/l.bytesPerSecond*float64(time.Second))
+	l.drainTime, l.sentBytes, l.maxDelay = time.Now().Add(delay), l.sentBytes+byteCount, max(l.maxDelay, delay)
+	return l.drainTime
+}
+
+// sendHeartbeats feeds a monitored stream until ctx ends. A dead peer acknowledges nothing.
+func (l *simulatedLink) sendHeartbeats(ctx context.Context, pacer *Pacer, isDead bool) {
+	var mutex sync.Mutex
+	var arrivalTimes []time.Time
+	pacer.streams.addStream(&stream{readInfo: func() (*unix.TCPInfo, error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		info := &unix.TCPInfo{Bytes_sent: uint64(len(arrivalTimes))}
+		for _, arrivalTime := range arrivalTimes {
+			if isDead || time.Now().Before(arrivalTime) {
+				info.Unacked++
+			} else {
+				info.Bytes_acked++
+			}
+		}
+		return info, nil
+	}})
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		mutex.Lock()
+		arrivalTimes = append(arrivalTimes, l.enqueue(100))
+		mutex.Unlock()
+	}
+}
+
+func TestSaturatedLinkKeepsAShortQueue(t *testing.T) {
+	const duration = 10 * time.Second
+	for name, bytesPerSecond := range map[string]float64{"200 Mbit/s": 25e6, "1 Gbit/s": 125e6, "5 Gbit/s": 625e6} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), duration)
+				defer cancel()
+				pacer, link := New(), &simulatedLink{bytesPerSecond: bytesPerSecond}
+				var group sync.WaitGroup
+				group.Go(func() { assert.NoError(t, pacer.Run(ctx)) })
+				for _, isDead := range []bool{false, true, true} {
+					group.Go(func() { link.sendHeartbeats(ctx, pacer, isDead) })
+				}
+				for range 16 {
+					group.Go(func() {
+						for body := (transfer{ctx: ctx, pacer: pacer, direction: &pacer.egress}); body.waitForPiece(pieceBytes) == nil; {
+							link.enqueue(pieceBytes)
+						}
+					})
+				}
+				group.Wait()
+				utilization := float64(link.sentBytes) / bytesPerSecond / duration.Seconds()
+				t.Logf("longest queue %s, utilization %.2f", link.maxDelay, utilization)
+				require.Less(t, link.maxDelay, 300*time.Millisecond, "the election timeout is 400 ms")
+				require.Greater(t, utilization, 0.8)
+			})
+		})
+	}
+}
+
+func TestPauseHoldsOnlyLargeBodies(t *testing.T) {
+	pacer := New()
+	pacer.streams.hasStreams.Store(true)
+	server := httptest.NewTLSServer(pacer.WrapHandler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		_, _ = writer.Write(body)
+	})))
+	defer server.Close()
+	echoBody := func(size int, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		sent := bytes.Repeat([]byte("odd"), size/3)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, server.URL, bytes.NewReader(sent))
+		require.NoError(t, err)
+		response, err := pacer.WrapClient(server.Client()).Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		received, err := io.ReadAll(response.Body)
+		require.Equal(t, sent, received)
+		return err
+	}
+	pacer.isPaused.Store(true)
+	require.NoError(t, echoBody(pieceBytes, time.Minute))
+	require.ErrorIs(t, echoBody(3*pieceBytes, 200*time.Millisecond), context.DeadlineExceeded)
+	pacer.isPaused.Store(false)
+	require.NoError(t, echoBody(3*pieceBytes, time.Minute))
+}
+
+func TestKernelReportsAcknowledgedBytes(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	connection, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	var monitor streamMonitor
+	monitor.addConnection(connection)
+	require.False(t, monitor.hasStreams.Load(), "loopback has no link to protect")
+
+	raw, err := connection.SyscallConn()
+	require.NoError(t, err)
+	monitor.addStream(newTCPStream(raw))
+	_, err = connection.Write(make([]byte, 100))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return !monitor.checkCongestion(time.Now()) && monitor.streams[0].acknowledgedBytes >= 100
+	}, time.Minute, time.Millisecond)
+
+	require.NoError(t, connection.Close())
+	monitor.addStream(&stream{})
+	require.Len(t, monitor.streams, 1, "a closed connection is forgotten")
+}

@@ -1,0 +1,91 @@
+package linkpacer
+
+import (
+	"cmp"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxAcknowledgementDelay is added to a connection's lowest round trip. It exceeds the 40 ms of a delayed ACK.
+	maxAcknowledgementDelay = 45 * time.Millisecond
+	// timelyPeriod is how long one timely acknowledgement shows that this node's own link is clear.
+	// It exceeds Raft's heartbeat interval by a tick, so a single dead or congested peer pauses nothing on the leader.
+	timelyPeriod = 75 * time.Millisecond
+)
+
+// streamMonitor observes the connections on which this node sends Raft's messages.
+type streamMonitor struct {
+	hasStreams atomic.Bool
+
+	mutex       sync.Mutex
+	streams     []*stream
+	timelyTime  time.Time
+	isCongested bool
+}
+
+type stream struct {
+	readInfo          func() (*unix.TCPInfo, error)
+	acknowledgedBytes uint64
+	// pendingBytes had been sent and not acknowledged at pendingTime. It is 0 if nothing is pending.
+	pendingBytes uint64
+	pendingTime  time.Time
+}
+
+func newTCPStream(connection syscall.RawConn) *stream {
+	return &stream{readInfo: func() (info *unix.TCPInfo, err error) {
+		controlErr := connection.Control(func(descriptor uintptr) {
+			info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		})
+		return info, cmp.Or(controlErr, err)
+	}}
+}
+
+func (m *streamMonitor) addConnection(connection *net.TCPConn) {
+	if raw, err := connection.SyscallConn(); err == nil && !connection.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
+		m.addStream(newTCPStream(raw))
+	}
+}
+
+func (m *streamMonitor) addStream(added *stream) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.streams = append(slices.DeleteFunc(m.streams, func(s *stream) bool {
+		_, err := s.readInfo()
+		return err != nil
+	}), added)
+	m.hasStreams.Store(true)
+}
+
+// checkCongestion samples the streams. Congestion starts when one is overdue and none is
+// timely, and lasts until one is timely or nothing is pending.
+func (m *streamMonitor) checkCongestion(now time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var hasOverdue, hasPending bool
+	for _, s := range m.streams {
+		info, err := s.readInfo()
+		if err != nil {
+			continue // The connection is closed.
+		}
+		isOverdue := s.pendingBytes > 0 && now.Sub(s.pendingTime) > maxAcknowledgementDelay+time.Duration(info.Min_rtt)*time.Microsecond
+		if info.Bytes_acked > s.acknowledgedBytes && info.Bytes_acked >= s.pendingBytes {
+			if !isOverdue {
+				m.timelyTime = now
+			}
+			s.pendingBytes, isOverdue = 0, false
+		}
+		if s.acknowledgedBytes = info.Bytes_acked; s.pendingBytes == 0 && info.Unacked > 0 {
+			s.pendingBytes, s.pendingTime = info.Bytes_sent-info.Bytes_retrans, now
+		}
+		hasOverdue, hasPending = hasOverdue || isOverdue, hasPending || s.pendingBytes > 0
+	}
+	m.isCongested = now.Sub(m.timelyTime) > timelyPeriod && (hasOverdue || m.isCongested && hasPending)
+	return m.isCongested
+}
