@@ -27,7 +27,7 @@ const (
 	minRate     = 4 << 20
 	// The rate grows by slowGrowth a tick for slowGrowthPeriod after congestion, and otherwise by fastGrowth.
 	slowGrowth       = 1.025
-	fastGrowth       = 1.15
+	fastGrowth       = 1.1
 	slowGrowthPeriod = 1500 * time.Millisecond
 
 	pieceBytes    = 64 << 10

@@ -40,22 +40,23 @@ func (l *simulatedLink) enqueue(byteCount int) time.Time {
 func (l *simulatedLink) sendHeartbeats(ctx context.Context, pacer *Pacer, isDead bool) {
 	var mutex sync.Mutex
 	var arrivalTimes []time.Time
+	var sendTime time.Time
 	pacer.streams.addStream(&stream{readInfo: func() (*unix.TCPInfo, error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		info := &unix.TCPInfo{Bytes_sent: uint64(len(arrivalTimes))}
+		info := &unix.TCPInfo{Bytes_sent: uint64(len(arrivalTimes)), Last_data_sent: uint32(time.Since(sendTime).Milliseconds())}
 		for _, arrivalTime := range arrivalTimes {
 			if isDead || time.Now().Before(arrivalTime) {
 				info.Unacked++
 			} else {
-				info.Bytes_acked++
+				info.Bytes_acked, info.Last_ack_recv = info.Bytes_acked+1, uint32(time.Since(arrivalTime).Milliseconds())
 			}
 		}
 		return info, nil
 	}})
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		mutex.Lock()
-		arrivalTimes = append(arrivalTimes, l.enqueue(100))
+		arrivalTimes, sendTime = append(arrivalTimes, l.enqueue(100)), time.Now()
 		mutex.Unlock()
 	}
 }

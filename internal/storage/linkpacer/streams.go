@@ -74,17 +74,19 @@ func (m *streamMonitor) checkCongestion(now time.Time) bool {
 		if err != nil {
 			continue // The connection is closed.
 		}
-		isOverdue := s.pendingBytes > 0 && now.Sub(s.pendingTime) > maxAcknowledgementDelay+time.Duration(info.Min_rtt)*time.Microsecond
+		isOverdue := func(at time.Time) bool {
+			return s.pendingBytes > 0 && at.Sub(s.pendingTime) > maxAcknowledgementDelay+time.Duration(info.Min_rtt)*time.Microsecond
+		}
 		if info.Bytes_acked > s.acknowledgedBytes && info.Bytes_acked >= s.pendingBytes {
-			if !isOverdue {
-				m.timelyTime = now
+			if arrival := now.Add(-time.Duration(info.Last_ack_recv) * time.Millisecond); !isOverdue(arrival) && arrival.After(m.timelyTime) {
+				m.timelyTime = arrival
 			}
-			s.pendingBytes, isOverdue = 0, false
+			s.pendingBytes = 0
 		}
 		if s.acknowledgedBytes = info.Bytes_acked; s.pendingBytes == 0 && info.Unacked > 0 {
-			s.pendingBytes, s.pendingTime = info.Bytes_sent-info.Bytes_retrans, now
+			s.pendingBytes, s.pendingTime = info.Bytes_sent-info.Bytes_retrans, now.Add(-time.Duration(info.Last_data_sent)*time.Millisecond)
 		}
-		hasOverdue, hasPending = hasOverdue || isOverdue, hasPending || s.pendingBytes > 0
+		hasOverdue, hasPending = hasOverdue || isOverdue(now), hasPending || s.pendingBytes > 0
 	}
 	m.isCongested = now.Sub(m.timelyTime) > timelyPeriod && (hasOverdue || m.isCongested && hasPending)
 	return m.isCongested
