@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxPooledCommands is the number of commands to one address that use HTTP/1.1 at a time.
-	maxPooledCommands = 2
+	// minPooledCommands to one address may use HTTP/1.1 at a time. Each command that HTTP/2 completes within
+	// fastCommandLatency allows one more, up to maxIdlePerHost, and a failure takes them all away again.
+	minPooledCommands  = 2
+	fastCommandLatency = 50 * time.Millisecond
 	// maxCommandBytes keeps large requests from delaying the others on the shared connection.
 	maxCommandBytes = 512 << 10
 	// maxStreams is the number of commands on one connection, beyond which a client opens another.
@@ -34,7 +36,7 @@ var errHTTP1Only = errors.New("the server does not support HTTP/2")
 
 // multiplexer bounds the connections that commands need. HTTP/1.1 takes one per outstanding request and closes it on
 // a timeout, so a slow server attracts handshakes. HTTP/2 has neither fault, but costs more per request.
-// So a command uses HTTP/2 exactly when maxPooledCommands others are outstanding on HTTP/1.1.
+// So commands overflow to HTTP/2, and open more HTTP/1.1 connections only to a server that answers quickly.
 type multiplexer struct {
 	pool, shared http.RoundTripper
 	// servers maps an address to its *serverState.
@@ -42,7 +44,8 @@ type multiplexer struct {
 }
 
 type serverState struct {
-	pooledCount atomic.Int64
+	// pooledCount commands are outstanding on HTTP/1.1, of at most minPooledCommands + extraPooledLimit.
+	pooledCount, extraPooledLimit atomic.Int64
 	// http1OnlyUntil is in Unix seconds. It is set for a server of an earlier release.
 	http1OnlyUntil atomic.Int64
 }
@@ -69,19 +72,27 @@ func isCommand(request *http.Request) bool {
 }
 
 // RoundTrip may modify request.
-func (m *multiplexer) RoundTrip(request *http.Request) (*http.Response, error) {
+func (m *multiplexer) RoundTrip(request *http.Request) (_ *http.Response, err error) {
 	if !isCommand(request) {
 		return m.pool.RoundTrip(request)
 	}
 	value, _ := m.servers.LoadOrStore(request.URL.Host, &serverState{})
 	server := value.(*serverState)
-	if server.pooledCount.Add(1) <= maxPooledCommands {
+	defer func() {
+		if err != nil {
+			server.extraPooledLimit.Store(0)
+		}
+	}()
+	if server.pooledCount.Add(1) <= min(minPooledCommands+server.extraPooledLimit.Load(), maxIdlePerHost) {
 		defer server.pooledCount.Add(-1)
 		return m.pool.RoundTrip(request)
 	}
 	server.pooledCount.Add(-1)
-	if time.Now().Unix() >= server.http1OnlyUntil.Load() {
+	if start := time.Now(); start.Unix() >= server.http1OnlyUntil.Load() {
 		response, err := m.shared.RoundTrip(request)
+		if err == nil && time.Since(start) < fastCommandLatency {
+			server.extraPooledLimit.Add(1)
+		}
 		if !errors.Is(err, errHTTP1Only) {
 			return response, err
 		}

@@ -90,7 +90,7 @@ func TestAbandonedCommandsShareOneConnection(t *testing.T) {
 	for range roundCount {
 		server.abandonCommands(t, client, 90)
 	}
-	require.EqualValues(t, 1+roundCount*maxPooledCommands, server.listener.acceptCount.Load())
+	require.EqualValues(t, 1+roundCount*minPooledCommands, server.listener.acceptCount.Load())
 }
 
 func TestConcurrentCommandsReachAServerWithoutHTTP2(t *testing.T) {
