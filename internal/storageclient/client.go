@@ -26,6 +26,9 @@ const (
 	// outageTimeout ends a call whose context has no deadline, once storage has been unavailable that long.
 	outageTimeout   = 10 * time.Second
 	refreshInterval = 30 * time.Second
+	// A retry adds to a busy node's load, so it waits busyDelayFactor times as long as one during an election.
+	busyDelayFactor = 32
+	maxBusyDelay    = 4 * time.Second
 	// suspicionPeriod is how long a node that failed or was slow is tried last.
 	suspicionPeriod = 5 * time.Second
 )
@@ -208,11 +211,15 @@ func newRetrier() *retrier {
 
 // waitForRetry sleeps after a retryable failure, or returns the call's final error.
 func (r *retrier) waitForRetry(ctx context.Context, failure *apierror.Error) error {
+	delay := r.delays.NextBackOff()
 	// Busy comes from a working leader, so it is no outage.
 	if r.failingSince.IsZero() || failure.Code == apierror.Busy {
 		r.failingSince = time.Now()
 	}
-	if !hasOutageTimedOut(ctx, r.failingSince) && sleep(ctx, r.delays.NextBackOff()) == nil {
+	if failure.Code == apierror.Busy {
+		delay = min(busyDelayFactor*delay, maxBusyDelay/2+rand.N(maxBusyDelay/2))
+	}
+	if !hasOutageTimedOut(ctx, r.failingSince) && sleep(ctx, delay) == nil {
 		return nil
 	}
 	if failure.Code == apierror.Busy {

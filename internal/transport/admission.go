@@ -9,34 +9,67 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 // A TLS handshake costs a server far more than a request, and HTTP/1.1 opens a connection for each
-// request that finds none idle. Without the two limits in this file, a slow server attracts
-// handshakes until Raft misses its heartbeats. See journal/scale.md.
+// request that finds none idle. Without the limits in this file, a slow server attracts
+// handshakes until Raft misses its heartbeats. See journal/overload.md.
 const (
 	acceptRatePerCore = 250
 	acceptBurst       = 256
+	// With over busyRequestCount requests in progress, connections take turns to deliver what they have read.
+	busyRequestCount = 256
+	readTurnsPerCore = 2
 	// slowDialAge is the age of a pending dial at which further dials to its address wait for it.
 	slowDialAge = 100 * time.Millisecond
 )
 
-// rateLimitedListener leaves connections beyond its rate in the kernel's backlog.
-type rateLimitedListener struct {
+// admissionListener leaves connections beyond its rate in the kernel's backlog, and requests beyond the processors' capacity in its socket buffers.
+type admissionListener struct {
 	net.Listener
 	limiter *rate.Limiter
+	// requestCount is the number of requests in progress.
+	requestCount atomic.Int64
+	readTurns    chan struct{}
 }
 
-func limitAcceptRate(listener net.Listener) net.Listener {
-	return rateLimitedListener{listener, rate.NewLimiter(rate.Limit(acceptRatePerCore*runtime.GOMAXPROCS(0)), acceptBurst)}
+func newAdmissionListener(listener net.Listener) *admissionListener {
+	coreCount := runtime.GOMAXPROCS(0)
+	return &admissionListener{
+		Listener: listener, limiter: rate.NewLimiter(rate.Limit(acceptRatePerCore*coreCount), acceptBurst), readTurns: make(chan struct{}, readTurnsPerCore*coreCount),
+	}
 }
 
-func (l rateLimitedListener) Accept() (net.Conn, error) {
+func (l *admissionListener) Accept() (net.Conn, error) {
 	time.Sleep(l.limiter.Reserve().Delay())
-	return l.Listener.Accept()
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &admittedConnection{Conn: connection, listener: l}, nil
+}
+
+type admittedConnection struct {
+	net.Conn
+	listener *admissionListener
+	// hasPriority is set once the peer is known to be a storage node.
+	hasPriority atomic.Bool
+}
+
+// Read keeps the run queue short on a busy server. Goroutines have no priorities, so thousands of requests that
+// arrive at once would delay Raft's past the election timeout. A turn lasts for one pass through the run queue.
+func (c *admittedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 && c.listener.requestCount.Load() > busyRequestCount && !c.hasPriority.Load() {
+		c.listener.readTurns <- struct{}{}
+		runtime.Gosched()
+		<-c.listener.readTurns
+	}
+	return count, err
 }
 
 // maxCoalescedBodyBytes is the size of net/http's write buffer.

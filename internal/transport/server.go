@@ -28,7 +28,10 @@ var certificateExpiry = metrics.Factory.NewGauge(prometheus.GaugeOpts{
 	Name: "snapws_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
 })
 
-type peerKey struct{}
+type (
+	peerKey       struct{}
+	connectionKey struct{}
+)
 
 // GetPeer returns the authenticated sender of the request that ctx belongs to.
 func GetPeer(ctx context.Context) identity.Subject {
@@ -52,12 +55,19 @@ func Serve(ctx context.Context, listener net.Listener, self *identity.Identity, 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go reportExpiry(ctx, self)
-	return ServeHTTP(ctx, tls.NewListener(limitAcceptRate(listener), self.NewServerConfig()), &http.Server{
+	admission := newAdmissionListener(listener)
+	return ServeHTTP(ctx, tls.NewListener(admission, self.NewServerConfig()), &http.Server{
 		HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: 4<<20 - 1},
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection.(*tls.Conn).NetConn())
+		},
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			admission.requestCount.Add(1)
+			defer admission.requestCount.Add(-1)
 			if checkVersion(writer, request) {
-				peer := identity.GetSubject(request.TLS.PeerCertificates[0])
-				handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), peerKey{}, peer)))
+				ctx, peer := request.Context(), identity.GetSubject(request.TLS.PeerCertificates[0])
+				ctx.Value(connectionKey{}).(*admittedConnection).hasPriority.Store(peer.Role == identity.Storage)
+				handler.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, peerKey{}, peer)))
 			}
 		}),
 	})
