@@ -88,6 +88,7 @@ func BenchmarkSteps(b *testing.B) {
 				snapws, edits := snapwsSystem{b.Context(), startSnapws(b, 2, "--no-peer-sharing")}, newEditor(b)
 				measureSteps(b, snapws, edits, source, snapws.cluster.NewPath)
 				measureReads(b, snapws, edits, source)
+				measureSealed(b, snapws, edits)
 			})
 			runPeer := func(name string, start func(*testing.B) system) {
 				b.Run(name, func(b *testing.B) {
@@ -109,11 +110,8 @@ func measureSteps(b *testing.B, s system, edits *editor, source string, newPath 
 	printFigure(b, "import", "ms", timeStep(b, func() error { return s.importTree(source) }))
 	var cold, warm, save []float64
 	for range *repeatCount {
-		require.NoError(b, s.dropCache(readerSite))
-		first, upstream, second := newPath(), newPath(), newPath()
-		cold = append(cold, timeStep(b, func() error { return s.checkOut(readerSite, first) }))
-		edits.checkCopy(first)
-		require.NoError(b, s.remove(readerSite, first))
+		upstream, second := newPath(), newPath()
+		cold = append(cold, timeColdCopy(b, s, edits, newPath()))
 
 		require.NoError(b, s.checkOut(writerSite, upstream))
 		edits.editFiles(upstream, 18)
@@ -133,6 +131,24 @@ func measureSteps(b *testing.B, s system, edits *editor, source string, newPath 
 	printFigure(b, "cold", "ms", cold...)
 	printFigure(b, "warm", "ms", warm...)
 	printFigure(b, "save", "ms", save...)
+}
+
+func timeColdCopy(b *testing.B, s system, edits *editor, directory string) float64 {
+	require.NoError(b, s.dropCache(readerSite))
+	duration := timeStep(b, func() error { return s.checkOut(readerSite, directory) })
+	edits.checkCopy(directory)
+	require.NoError(b, s.remove(readerSite, directory))
+	return duration
+}
+
+// measureSealed times a cold mount once the packs are erasure coded, as they are by default ten minutes after their upload.
+func measureSealed(b *testing.B, s snapwsSystem, edits *editor) {
+	printFigure(b, "re-encoding", "ms", timeStep(b, func() error { return s.run(writerSite, "gc", workspace) }))
+	var cold []float64
+	for range *repeatCount {
+		cold = append(cold, timeColdCopy(b, s, edits, s.cluster.NewPath()))
+	}
+	printFigure(b, "cold, erasure coded", "ms", cold...)
 }
 
 // measureReads times a cold lazy mount to its first byte, and ripgrep over a fresh mount and over the plain source.
