@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
@@ -101,6 +102,8 @@ The stream goes to standard output, also with --json, unless --output is given.`
 					return newUsageError("standard output is a terminal: redirect it, or use --output")
 				}
 				defer a.progress.clear()
+				// A pipe of the default 64 KiB costs several context switches per message. Other outputs refuse this.
+				_, _ = unix.FcntlInt(os.Stdout.Fd(), unix.F_SETPIPE_SZ, 1<<20)
 				return executor.Export(ctx, arguments[0], generation, os.Stdout)
 			}
 			file, err := renameio.NewPendingFile(outputPath, renameio.WithPermissions(0o666))

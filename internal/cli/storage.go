@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +13,10 @@ import (
 
 const defaultStoragePort = "7400"
 
+// storageGCPercent is below Go's default because Pebble's caches and memtables are most of the heap.
+// They hold no pointers, so they would double the node's memory without making a collection more costly.
+const storageGCPercent = 50
+
 func (a *app) newStorageCommand() *cobra.Command {
 	var config storage.Config
 	command := a.newNodeCommand("storage", `Run a storage node
@@ -18,7 +24,12 @@ func (a *app) newStorageCommand() *cobra.Command {
 The node catches up by itself when its data directory is empty or an older copy.`,
 		"snapws storage --config /etc/snapws/storage.toml\nsnapws storage --data-dir /srv/snapws --identity-dir ./storage-0 --retention 72h",
 		":"+defaultStoragePort, nodeSettings{&config.DataDirectory, &config.IdentityDirectory, &config.ListenAddress, &config.MetricsAddress},
-		func(ctx context.Context) error { return storage.Run(ctx, config) })
+		func(ctx context.Context) error {
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(storageGCPercent)
+			}
+			return storage.Run(ctx, config)
+		})
 	flags := command.Flags()
 	flags.DurationVar(&config.Retention, "retention", storage.DefaultRetention, "how long a superseded generation stays mountable")
 	flags.DurationVar(&config.LeaseTTL, "lease-ttl", storage.DefaultLeaseTTL, "how long a silent executor keeps its mounts' generations")

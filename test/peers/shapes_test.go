@@ -4,11 +4,14 @@ import (
 	"archive/tar"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -225,6 +228,38 @@ func (r *shapeRun) measureAdministration() {
 		return c.GetClusterStatus(ctx)
 	}).Leader)
 	r.timeCollectAndVerify()
+}
+
+// BenchmarkNeighbor times one-file commits while another workspace, of 80,000 files, is idle or changes all its rows (I4).
+func BenchmarkNeighbor(b *testing.B) {
+	source, cluster := b.TempDir(), startSnapws(b, 2)
+	require.NoError(b, tree.Generate(source+"/d", tree.NewSpec(*seed, 80_000, 80e6)))
+	cluster.Create(workspace, "")
+	cluster.Create("large", source)
+	small, large := &snapwsStore{b: b, cluster: cluster}, cluster.Executors[readerSite]
+	small.prepare(1)
+	mount := cluster.Mount(large, "large", client.MountOptions{}).Path
+	measure := func(name string, work func() error) {
+		syscall.Sync()
+		var latencies []float64
+		done := make(chan error, 1)
+		go func() { done <- work() }()
+		for len(done) == 0 {
+			start := time.Now()
+			_, err := small.appendLine(0, fmt.Sprint("file", len(latencies)%10), "line\n")
+			require.NoError(b, err)
+			latencies = append(latencies, getMillisecondsSince(start))
+		}
+		require.NoError(b, <-done)
+		fmt.Printf("Neighbor, %-8s %5d commits: p50 %.1f, p99 %.1f, max %.1f ms\n", name, len(latencies), getQuantile(latencies, 0.5), getQuantile(latencies, 0.99), slices.Max(latencies))
+	}
+	measure("idle", func() error { time.Sleep(3 * time.Second); return nil })
+	measure("renaming", func() error {
+		renameErr := os.Rename(mount+"/d", mount+"/renamed")
+		_, commitErr := large.Client.Commit(b.Context(), mount, client.CommitOptions{})
+		_, restoreErr := large.Client.Restore(b.Context(), "large", 1, client.RestoreOptions{})
+		return errors.Join(renameErr, commitErr, restoreErr)
+	})
 }
 
 func checkDirectory(b *testing.B, expected tree.Listing, directory string) {
