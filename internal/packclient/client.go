@@ -22,7 +22,8 @@ const (
 	// uploadMemoryLimit bounds the packs that are being built or sent.
 	uploadMemoryLimit = 224 << 20
 	// maxConcurrentSpans bounds the range reads in flight. Each holds at most maxSpanSize and one decoded frame.
-	maxConcurrentSpans = 64
+	// Each also needs a connection, whose handshake costs as much processor time as the span.
+	maxConcurrentSpans = 32
 	// maxConcurrentHedges bounds the reads that are hedged against silence at once, and so
 	// the duplicate bytes when every node looks silent because the processor is saturated.
 	maxConcurrentHedges = 2

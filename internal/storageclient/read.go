@@ -98,7 +98,16 @@ func readOnce[T any](ctx context.Context, c *Client, progressed <-chan struct{},
 
 // ReadManifest returns all pages of a manifest or a difference, joined.
 func (c *Client) ReadManifest(ctx context.Context, request *pb.ReadManifestRequest) (*pb.ManifestPage, error) {
-	pages, err := ConvertManifest(ctx, c, request, func(page *pb.ManifestPage) (*pb.ManifestPage, error) { return page, nil })
+	return c.ObserveManifest(ctx, request, func([]*pb.Entry) {})
+}
+
+// ObserveManifest is ReadManifest, and passes observe the entries of each page as it arrives. Each attempt
+// of a hedged read calls it, so calls can be concurrent, repeat a page, and follow the return.
+func (c *Client) ObserveManifest(ctx context.Context, request *pb.ReadManifestRequest, observe func([]*pb.Entry)) (*pb.ManifestPage, error) {
+	pages, err := ConvertManifest(ctx, c, request, func(page *pb.ManifestPage) (*pb.ManifestPage, error) {
+		observe(page.GetEntries())
+		return page, nil
+	})
 	joined := &pb.ManifestPage{}
 	for _, page := range pages {
 		joined.Entries = append(joined.Entries, page.GetEntries()...)

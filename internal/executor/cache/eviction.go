@@ -33,6 +33,9 @@ func (c *Cache) getExcess(byteCount int64) int64 {
 	return reserved + c.used.Load() + byteCount - c.getCapacity()
 }
 
+// HasRoom reports whether byteCount more bytes fit without an eviction.
+func (c *Cache) HasRoom(byteCount int64) bool { return c.getExcess(byteCount) <= 0 }
+
 // tryReserve reserves byteCount bytes if that needs no eviction.
 func (c *Cache) tryReserve(byteCount int64) bool {
 	c.spaceMutex.Lock()

@@ -64,7 +64,8 @@ func (w *Workspace) compact(now time.Time) {
 	w.mutex.Lock()
 	usage, tree := w.slot.usage.Load(), w.trees[w.latest]
 	w.compactedUsage = min(w.compactedUsage, usage)
-	due := w.latest != 0 && usage > max(w.compactedUsage, tree.TotalBytes())*5/4+minDeadBytes
+	// Without the padding, a first download of small files would look like dead chunks, and the search would stall it.
+	due := w.latest != 0 && usage > max(w.compactedUsage*5/4, tree.TotalBytes()*5/4+int64(tree.Len())*BlockSize)+minDeadBytes
 	w.mutex.Unlock()
 	if !due {
 		return
@@ -132,7 +133,7 @@ func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) b
 		}
 	}
 	if w.cache.tryReserve(byteCount) {
-		writer := w.newReservedWriter(byteCount, true)
+		writer := w.newReservedWriter(byteCount, new(laneSet))
 		if err := copyChunks(writer, segments, keep); err != nil {
 			slog.Warn("cannot copy cached chunks, which will be fetched again", "workspace", w.ID(), "error", err)
 		}

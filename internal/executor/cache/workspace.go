@@ -40,10 +40,11 @@ type Workspace struct {
 	tailMutex sync.Mutex
 	tail      *Segment
 
-	mutex    sync.RWMutex
-	segments []*Segment // The current segments. Pins share the slice, so it is never modified in place.
-	retired  []*Segment // Kept for the pins that use them.
-	index    index
+	mutex         sync.RWMutex
+	segments      []*Segment // The current segments. Pins share the slice, so it is never modified in place.
+	retired       []*Segment // Kept for the pins that use them.
+	index         index
+	downloadLanes *laneSet
 	// complete is a tree whose chunks are all in index, which makes ListMissing incremental.
 	complete           manifest.Tree
 	completeGeneration manifest.Generation

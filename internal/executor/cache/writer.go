@@ -14,7 +14,7 @@ const (
 	// minBulkBytes is the size from which a Writer gets segments of its own.
 	minBulkBytes = 4 << 20
 	// The kernel serializes buffered writes to one file, so a large Writer fills one segment per lane.
-	bytesPerLane = 24 << 20
+	bytesPerLane = 12 << 20
 	maxLaneCount = 8
 	minTailSize  = 64 << 20
 	// indexBytesPerChunk bounds a chunk's share of the index file.
@@ -26,6 +26,7 @@ type Writer struct {
 	workspace *Workspace
 	// reserved is what remains of the reservation.
 	reserved atomic.Int64
+	laneSet  *laneSet
 	lanes    []lane // Empty if the Writer appends to the workspace's tail.
 	nextLane atomic.Uint32
 }
@@ -33,6 +34,12 @@ type Writer struct {
 type lane struct {
 	mutex   sync.Mutex
 	segment *Segment
+}
+
+// laneSet is shared by Writers that overlap in time, so that they make no more segments than one.
+type laneSet struct {
+	lanes       [maxLaneCount]lane
+	writerCount atomic.Int32
 }
 
 func getDiskCost(size int) int64 { return alignSize(size) + indexBytesPerChunk }
@@ -46,14 +53,27 @@ func (w *Workspace) NewWriter(refs []chunk.Ref) (*Writer, error) {
 	if err := w.cache.reserve(byteCount); err != nil {
 		return nil, err
 	}
-	return w.newReservedWriter(byteCount, byteCount >= minBulkBytes), nil
+	if byteCount < minBulkBytes {
+		return w.newReservedWriter(byteCount, nil), nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.index) == 0 {
+		w.index = make(index, len(refs)) // A map that grows would rehash under the mutex.
+	}
+	if w.downloadLanes == nil || w.downloadLanes.writerCount.Load() == 0 {
+		w.downloadLanes = new(laneSet)
+	}
+	return w.newReservedWriter(byteCount, w.downloadLanes), nil
 }
 
-func (w *Workspace) newReservedWriter(byteCount int64, bulk bool) *Writer {
-	writer := &Writer{workspace: w}
+// newReservedWriter returns a Writer that fills some of lanes, or the tail if lanes is nil.
+func (w *Workspace) newReservedWriter(byteCount int64, lanes *laneSet) *Writer {
+	writer := &Writer{workspace: w, laneSet: lanes}
 	writer.reserved.Store(byteCount)
-	if bulk {
-		writer.lanes = make([]lane, min(1+int(byteCount/bytesPerLane), maxLaneCount, runtime.GOMAXPROCS(0)))
+	if lanes != nil {
+		lanes.writerCount.Add(1)
+		writer.lanes = lanes.lanes[:min(1+int(byteCount/bytesPerLane), maxLaneCount, runtime.GOMAXPROCS(0))]
 	}
 	return writer
 }
@@ -147,5 +167,10 @@ func (w *Workspace) appendTo(target **Segment, tail bool, chunks []chunk.Content
 	}
 }
 
-// Close gives back the unused part of the reservation.
-func (writer *Writer) Close() { writer.releaseReservation(max(0, writer.reserved.Load())) }
+// Close gives back the unused part of the reservation. It is called once.
+func (writer *Writer) Close() {
+	writer.releaseReservation(max(0, writer.reserved.Load()))
+	if writer.laneSet != nil {
+		writer.laneSet.writerCount.Add(-1)
+	}
+}

@@ -48,6 +48,8 @@ type download struct {
 	getPositions func() map[chunk.Hash]int
 	// cold is set if the workspace had no complete generation.
 	cold bool
+	// isEarly is set if the download began before its manifest was complete.
+	isEarly bool
 	// isShared is set if the download is worth a tracker request.
 	isShared   bool
 	totalBytes int64
@@ -85,32 +87,43 @@ func (o *operation) joinDownloads(view *View) ([]*download, error) {
 		joined = running[index : index+1]
 	} else {
 		var err error
-		if joined, started, err = o.planDownloads(view, running); apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
-			joined, started, err = o.planDownloads(view, running)
+		if joined, started, err = o.planDownloads(view.Tree(), running); apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
+			joined, started, err = o.planDownloads(view.Tree(), running)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	o.mutex.Lock()
-	if started != nil {
-		joined, o.downloads = append(joined, started), append(o.downloads, started)
-	}
 	for _, d := range joined {
 		d.waiterCount++
-		view.awaitedBytes.Add(d.totalBytes)
 	}
 	o.mutex.Unlock()
 	if started != nil {
-		o.retain()
-		o.fetcher.startTask(started.run)
+		started.cold, joined = o.GetCompleteGeneration() == 0, append(joined, started)
+		started.start()
+	}
+	for _, d := range joined {
+		if !slices.Contains(o.early.downloads, d) {
+			view.awaitedBytes.Add(d.totalBytes)
+		}
 	}
 	return joined, nil
 }
 
-// planDownloads returns the running downloads that have chunks of the view, and a new one for the rest, or nil.
-func (o *operation) planDownloads(view *View, running []*download) (joined []*download, started *download, err error) {
-	refs := o.ListMissing(view.Tree())
+// start runs the download with one waiter. The caller holds the workspace's startMutex.
+func (d *download) start() {
+	w := d.workspace
+	w.mutex.Lock()
+	d.waiterCount, w.downloads = 1, append(w.downloads, d)
+	w.mutex.Unlock()
+	w.retain()
+	w.fetcher.startTask(d.run)
+}
+
+// planDownloads returns the running downloads that have chunks of tree, and a new one for the rest, or nil.
+func (o *operation) planDownloads(tree manifest.Tree, running []*download) (joined []*download, started *download, err error) {
+	refs := o.ListMissing(tree)
 	for _, d := range running {
 		count := len(refs)
 		if refs = slices.DeleteFunc(refs, func(ref chunk.Ref) bool { _, found := d.getPositions()[ref.Hash]; return found }); len(refs) < count {
@@ -121,8 +134,8 @@ func (o *operation) planDownloads(view *View, running []*download) (joined []*do
 		return joined, nil, nil
 	}
 	d := &download{
-		workspace: o.workspace, generation: view.Generation(), minIndex: view.minIndex, refs: refs, totalBytes: peer.SumSizes(refs),
-		cold: o.GetCompleteGeneration() == 0, done: make(chan struct{}), requested: make([]bool, len(refs)),
+		workspace: o.workspace, generation: o.request.Generation, minIndex: o.request.MinIndex, refs: refs, totalBytes: peer.SumSizes(refs),
+		done: make(chan struct{}), requested: make([]bool, len(refs)),
 	}
 	if d.writer, err = o.NewWriter(refs); err != nil {
 		return nil, nil, err
@@ -140,17 +153,20 @@ func (o *operation) planDownloads(view *View, running []*download) (joined []*do
 	return joined, d, nil
 }
 
+// leaveDownloads cancels those of the caller's downloads that have no other waiter.
+func leaveDownloads(downloads []*download) {
+	for _, d := range downloads {
+		d.workspace.mutex.Lock()
+		if d.waiterCount--; d.waiterCount == 0 {
+			d.cancel()
+		}
+		d.workspace.mutex.Unlock()
+	}
+}
+
 // waitForDownloads waits for downloads that the caller has joined, and leaves them.
 func waitForDownloads(ctx context.Context, generation manifest.Generation, downloads []*download) error {
-	defer func() {
-		for _, d := range downloads {
-			d.workspace.mutex.Lock()
-			if d.waiterCount--; d.waiterCount == 0 {
-				d.cancel()
-			}
-			d.workspace.mutex.Unlock()
-		}
-	}()
+	defer leaveDownloads(downloads)
 	tracker := progress.From(ctx)
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
@@ -183,7 +199,9 @@ func (d *download) run() {
 		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.generation, d.totalBytes))
 	}
 	shared := d.shared.Load()
-	shared.MarkManifestResolved()
+	if !d.isEarly {
+		shared.MarkManifestResolved()
+	}
 	err := shared.ReadChunks(d.ctx, d.refs, d.deliver)
 	if err == nil {
 		err = d.readFromStorage()

@@ -21,7 +21,7 @@ import (
 
 // Storage reads manifests. *storageclient.Client implements it.
 type Storage interface {
-	ReadManifest(ctx context.Context, request *pb.ReadManifestRequest) (*pb.ManifestPage, error)
+	ObserveManifest(ctx context.Context, request *pb.ReadManifestRequest, observe func([]*pb.Entry)) (*pb.ManifestPage, error)
 	GetMembership() *pb.Membership
 }
 

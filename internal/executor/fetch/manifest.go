@@ -22,7 +22,7 @@ import (
 const maxInlineBytes = 256 << 10
 
 // parseBatchLength is the number of entries that one goroutine validates.
-const parseBatchLength = 8192
+const parseBatchLength = 2048
 
 var (
 	errDigestMismatch = errors.New("the manifest does not match its digest")
@@ -49,6 +49,7 @@ type operation struct {
 	needsChunks bool
 	// shared is set if the manifest was requested from peers. They then expect the chunks too.
 	shared *peer.Download
+	early  earlyDownloads
 }
 
 func (o *operation) getCachedTree() (manifest.Tree, bool) {
@@ -109,7 +110,7 @@ func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
 // Only the requested generation can be checked, so no other is cached.
 func (o *operation) readFromPeers(ctx context.Context, generation manifest.Generation, tree manifest.Tree) (manifest.Generation, manifest.Tree) {
 	o.shared.ReadManifest(ctx, generation, o.request.Generation, func(sentGeneration manifest.Generation, page *pb.ManifestPage) error {
-		changes, err := parseEntries(page)
+		changes, err := parseEntries(page.GetEntries())
 		if err != nil {
 			return err
 		}
@@ -137,7 +138,12 @@ func (o *operation) readFromStorage(ctx context.Context, baseGeneration manifest
 	if o.needsChunks && (baseGeneration != 0 || o.request.TotalBytes <= maxInlineBytes) {
 		request.MaxInlineBytes = maxInlineBytes
 	}
-	page, err := o.fetcher.config.Storage.ReadManifest(ctx, request)
+	observe := func([]*pb.Entry) {}
+	if baseGeneration == 0 && o.canStartEarly() {
+		observe = o.startEarlyDownload
+		defer o.closeEarlyDownloads()
+	}
+	page, err := o.fetcher.config.Storage.ObserveManifest(ctx, request, observe)
 	if err != nil {
 		return manifest.Tree{}, fmt.Errorf("read the manifest of generation %d: %w", o.request.Generation, err)
 	}
@@ -154,11 +160,11 @@ func countPage(page *pb.ManifestPage) {
 	storageManifestBytes.Add(float64(proto.Size(page) - inlineBytes))
 }
 
-func parseEntries(page *pb.ManifestPage) ([]manifest.Entry, error) {
-	entries := make([]manifest.Entry, len(page.GetEntries()))
+func parseEntries(messages []*pb.Entry) ([]manifest.Entry, error) {
+	entries := make([]manifest.Entry, len(messages))
 	parseBatch := func(start int) (err error) {
 		for i := start; i < min(start+parseBatchLength, len(entries)) && err == nil; i++ {
-			entries[i], err = manifest.FromProto(page.GetEntries()[i])
+			entries[i], err = manifest.FromProto(messages[i])
 		}
 		return err
 	}
@@ -174,7 +180,7 @@ func parseEntries(page *pb.ManifestPage) ([]manifest.Entry, error) {
 
 // acceptPage applies a difference from storage to base, and caches the result if it is right.
 func (o *operation) acceptPage(base manifest.Tree, page *pb.ManifestPage) (manifest.Tree, error) {
-	changes, err := parseEntries(page)
+	changes, err := parseEntries(page.GetEntries())
 	if err != nil {
 		return manifest.Tree{}, err
 	}

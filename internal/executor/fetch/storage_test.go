@@ -22,8 +22,9 @@ import (
 
 // fakeStorage holds one workspace, and counts what it sends.
 type fakeStorage struct {
-	workspaceID id.Workspace
-	membership  *pb.Membership
+	beforeLastPage func() error
+	workspaceID    id.Workspace
+	membership     *pb.Membership
 	// beforeChunk, if set, runs before each chunk is delivered, and can block or fail it.
 	beforeChunk atomic.Pointer[func(context.Context, chunk.Ref) error]
 	// down fails all manifest reads.
@@ -94,6 +95,18 @@ func (s *fakeStorage) ReadManifest(_ context.Context, request *pb.ReadManifestRe
 	}
 	s.sentEntryCount.Add(int64(len(page.Entries)))
 	return page, nil
+}
+
+// ObserveManifest reports pages of 100 entries.
+func (s *fakeStorage) ObserveManifest(ctx context.Context, request *pb.ReadManifestRequest, observe func([]*pb.Entry)) (*pb.ManifestPage, error) {
+	page, err := s.ReadManifest(ctx, request)
+	for count := 100; count < len(page.GetEntries()); count += 100 {
+		observe(page.GetEntries()[count-100 : count])
+	}
+	if s.beforeLastPage != nil {
+		err = s.beforeLastPage()
+	}
+	return page, err
 }
 
 // addCatchUp adds what storage sends with the result of OpenMount.

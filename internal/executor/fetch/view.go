@@ -74,12 +74,16 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	o := &operation{workspace: w, request: request, needsChunks: true}
 	w.CheckSegments()
 	tree, err := o.resolveTree(ctx)
+	defer leaveDownloads(o.early.downloads)
 	if err != nil {
 		o.shared.Close()
 		w.release()
 		return nil, err
 	}
 	view := &View{Pin: w.Pin(request.Holder, request.Generation, tree), workspace: w, minIndex: request.MinIndex, stopCompletion: func() {}}
+	for _, d := range o.early.downloads {
+		view.awaitedBytes.Add(d.totalBytes)
+	}
 	// On a cold cache these steps take O(workspace), so they run while the missing chunks are listed and fetched.
 	var coldSteps sync.WaitGroup
 	if w.GetCompleteGeneration() == 0 {
