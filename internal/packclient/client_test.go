@@ -305,9 +305,9 @@ func TestConcurrentCallsShareTheLimits(t *testing.T) {
 		group.Go(func() error {
 			return cluster.Client.ReadChunks(t.Context(), workspace.ID, 1, workspace.Refs[:1], func(chunk.Hash, []byte) error {
 				defer activeCount.Add(-1)
-				if count := activeCount.Add(1); count > 64 {
-					return errors.New("more than 64 spans are in memory")
-				} else if count == 64 {
+				if count := activeCount.Add(1); count > 32 {
+					return errors.New("more than 32 spans are in memory")
+				} else if count == 32 {
 					time.AfterFunc(50*time.Millisecond, markFull)
 				}
 				<-isFull

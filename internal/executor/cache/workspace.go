@@ -154,8 +154,8 @@ func (w *Workspace) ListMissing(tree manifest.Tree) []chunk.Ref {
 func (w *Workspace) findMissing(tree manifest.Tree) iter.Seq[chunk.Ref] {
 	return func(yield func(chunk.Ref) bool) {
 		for _, entry := range manifest.Diff(w.complete, tree) {
-			for _, ref := range entry.AllChunks() {
-				if _, cached := w.index[ref.Hash]; !cached && !yield(ref) {
+			for position, hash := range entry.Chunks { // AllChunks would allocate for each entry here.
+				if _, cached := w.index[hash]; !cached && !yield(entry.GetChunk(position)) {
 					return
 				}
 			}

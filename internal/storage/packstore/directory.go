@@ -25,9 +25,9 @@ const (
 	temporarySuffix = ".tmp"
 	// writebackInterval bounds an upload's dirty pages, which would otherwise delay the log's fsyncs.
 	writebackInterval = 1 << 20
-	// minUncachedSize is the size from which a written shard leaves the page cache. The next shard of an
-	// import then reuses its pages, and the import does not evict the packs that runs read.
-	minUncachedSize = pack.MaxSize / 2
+	// minUncachedSize is the size from which a shard leaves the page cache once it is written, and is read around it.
+	// Executors cache what they read, so a node rarely sends it again soon, and filling pages costs more than the read.
+	minUncachedSize = 4 << 20
 	// The headroom is the disk space that only the log and the state may use: a twentieth of the disk, within these limits.
 	minHeadroom = 16 << 20
 	maxHeadroom = 2 << 30
@@ -220,6 +220,9 @@ func (d *shardDirectory) readShard(shardID pack.ShardID, read func(pack.ShardHea
 	header, err := pack.ReadShardHeader(file, shardID)
 	if err != nil {
 		return err
+	}
+	if header.GetFileSize() >= minUncachedSize {
+		return read(header, bypassPageCache(file))
 	}
 	return read(header, file)
 }
