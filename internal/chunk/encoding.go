@@ -18,10 +18,11 @@ const MaxEncodedSize = MaxSize + 1
 
 // The constructors fail only for invalid options.
 var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize))
+	// A shared zstd.Encoder rotates through one state for each core, so a small commit would find each of them cold.
+	encoders = sync.Pool{New: func() any {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxSize))
 		return encoder
-	})
+	}}
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxSize))
 		return decoder
@@ -32,7 +33,9 @@ var (
 // The data is one chunk, or several whose total is at most MaxSize.
 func Encode(destination, data []byte) []byte {
 	start := len(destination)
-	destination = getEncoder().EncodeAll(data, append(destination, encodingZstd))
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	destination = encoder.EncodeAll(data, append(destination, encodingZstd))
 	if len(destination)-start <= len(data) {
 		return destination
 	}
