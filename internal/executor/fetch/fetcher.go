@@ -215,15 +215,19 @@ func (f *Fetcher) AddChunk(workspaceID id.Workspace, hash chunk.Hash, data []byt
 	if err := chunk.Verify(hash, data); err != nil {
 		return err
 	}
-	return putChunk(w, hash, data)
+	return putChunks(w, chunk.Content{Hash: hash, Data: data})
 }
 
-// putChunk caches one verified chunk.
-func putChunk(w *cache.Workspace, hash chunk.Hash, data []byte) error {
-	writer, err := w.NewWriter([]chunk.Ref{{Hash: hash, Size: len(data)}})
+// putChunks caches verified chunks.
+func putChunks(w *cache.Workspace, chunks ...chunk.Content) error {
+	refs := make([]chunk.Ref, len(chunks))
+	for index, content := range chunks {
+		refs[index] = chunk.Ref{Hash: content.Hash, Size: len(content.Data)}
+	}
+	writer, err := w.NewWriter(refs)
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-	return writer.Put(chunk.Content{Hash: hash, Data: data})
+	return writer.Put(chunks...)
 }

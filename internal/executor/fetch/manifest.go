@@ -21,6 +21,9 @@ import (
 // maxInlineBytes bounds the chunks that come with a difference, which saves a round trip.
 const maxInlineBytes = 256 << 10
 
+// inlineBatchBytes bounds the decoded inline chunks that wait for one write.
+const inlineBatchBytes = 1 << 20
+
 // parseBatchLength is the number of entries that one goroutine validates.
 const parseBatchLength = 2048
 
@@ -200,12 +203,21 @@ func (o *operation) acceptTree(tree manifest.Tree) error {
 
 // storeInlineChunks ignores failures: a download then fetches the chunk, or reports the cause.
 func (o *operation) storeInlineChunks(page *pb.ManifestPage) {
+	var chunks []chunk.Content
+	byteCount := 0
 	for _, inline := range page.GetInlineChunks() {
 		if len(inline.GetHash()) == chunk.HashSize && o.HasChunk(chunk.Hash(inline.GetHash())) {
 			continue
 		}
 		if hash, data, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData()); err == nil && len(data) > 0 {
-			_ = putChunk(o.Workspace, hash, data)
+			chunks, byteCount = append(chunks, chunk.Content{Hash: hash, Data: data}), byteCount+len(data)
 		}
+		if byteCount >= inlineBatchBytes {
+			_ = putChunks(o.Workspace, chunks...)
+			chunks, byteCount = chunks[:0], 0
+		}
+	}
+	if len(chunks) > 0 {
+		_ = putChunks(o.Workspace, chunks...)
 	}
 }

@@ -247,7 +247,7 @@ func (v *View) readFromStorage(ctx context.Context, ref chunk.Ref, buffer []byte
 	if err != nil {
 		return nil, err
 	}
-	_ = putChunk(w.Workspace, ref.Hash, buffer) // A full cache does not fail the read.
+	_ = putChunks(w.Workspace, chunk.Content{Hash: ref.Hash, Data: buffer}) // A full cache does not fail the read.
 	return buffer, nil
 }
 
