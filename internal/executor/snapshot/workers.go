@@ -40,12 +40,18 @@ func runWorkers(ctx context.Context, credentials Credentials, function func(*wor
 
 // forEach calls function for each index below count, and returns when all calls have.
 func (w *workers) forEach(count int, function func(index int) error) error {
-	var next atomic.Int64
+	return w.forEachLimited(count, count, function)
+}
+
+// forEachLimited is forEach with about workerLimit workers at most.
+func (w *workers) forEachLimited(count, workerLimit int, function func(index int) error) error {
+	var next, addedCount atomic.Int64
 	var group sync.WaitGroup
 	var work func() error
 	work = func() error {
 		for index := int(next.Add(1) - 1); index < count && w.ctx.Err() == nil; index = int(next.Add(1) - 1) {
-			if index+1 < count && w.reserveWorker() {
+			if index+1 < count && int(addedCount.Load())+1 < workerLimit && w.reserveWorker() {
+				addedCount.Add(1)
 				group.Go(func() {
 					defer w.idleCount.Add(1)
 					w.recordError(w.credentials.run(work))

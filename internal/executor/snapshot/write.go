@@ -12,6 +12,13 @@ import (
 	"github.com/quillfern/snapws/internal/progress"
 )
 
+// Creating a file holds its directory's lock. Beyond maxDirectoryWorkers, workers only spin on that lock
+// and slow its holder, unless they have a subdirectory or a file of minParallelFileBytes to write.
+const (
+	maxDirectoryWorkers  = 2
+	minParallelFileBytes = 64 << 10
+)
+
 // writer writes a Layer into a directory that no other process can reach yet.
 type writer struct {
 	*workers
@@ -70,8 +77,13 @@ func (w *writer) writeRoot(ctx context.Context, root int) error {
 }
 
 func (w *writer) writeChildren(directory int, path string) error {
-	entries := w.layer[path]
-	return w.forEach(len(entries), func(index int) error {
+	entries, workerLimit := w.layer[path], maxDirectoryWorkers
+	for _, entry := range entries {
+		if entry.Kind == manifest.Directory || entry.Size >= minParallelFileBytes {
+			workerLimit++
+		}
+	}
+	return w.forEachLimited(len(entries), workerLimit, func(index int) error {
 		err := w.writeEntry(directory, entries[index])
 		if errno, ok := err.(unix.Errno); ok { //nolint:errorlint // A wrapped errno already names its path.
 			return NewPathError("write", entries[index].Path, errno)
