@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -336,6 +337,21 @@ func TestLayersAreSharedAndMerged(t *testing.T) {
 			}
 		}), 40*41/2*100, "that is the cost of one delta on a fixed base")
 		require.Len(f, f.scan(mount.Target), 6000)
+	})
+}
+
+func TestSmallDeltasNeedNoMerge(t *testing.T) {
+	forEachVariant(t, []string{variantOverlay}, func(f *fixture) {
+		base := f.createBase("for i in $(seq 200); do : >old$i; done")
+		f.mount(base)
+		for round := range 10 {
+			base = base.applyChanges([]manifest.Entry{{Path: fmt.Sprint("old", round+1)}})
+			mount := f.mount(base)
+			require.Len(f, f.scan(mount.Target), 199-round)
+			table, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(mount.Target))
+			require.NoError(f, err)
+			require.Regexp(f, `lowerdir=[^:,]+:[^:,]+,`, table[0].VFSOptions)
+		}
 	})
 }
 

@@ -22,6 +22,8 @@ const (
 
 	// maxLayerCount keeps the lowerdir option within 255 bytes. It is reached only while merges lag.
 	maxLayerCount = 10
+	// minDeltaEntries is the size below which the next mount replaces a delta: writing its entries again costs less than a merge.
+	minDeltaEntries = 64
 	// mergeRatio is how many times larger than all layers above it a layer must be to stay out of a merge.
 	mergeRatio = 8
 	// minMergeCount spreads the fixed cost of a merge over several mounts.
@@ -86,6 +88,11 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 		}
 	}
 	depth, below := findTopTree(w.stack[:min(depth, maxLayerCount-1)], base)
+	if depth > 1 && w.stack[depth-1].entryCount < minDeltaEntries {
+		if lower, ok := base.FindTree(w.stack[depth-2].digest); ok {
+			depth, below = depth-1, lower
+		}
+	}
 	layout := w.prepared
 	if w.prepared = nil; layout == nil || depth > 0 || w.preparedDigest != tree.Digest() {
 		entries, entryCount := snapshot.NewLayer(below, tree)
