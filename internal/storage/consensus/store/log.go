@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +18,17 @@ import (
 var logStateKey = []byte("h")
 
 func encodeEntryKey(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'e'}, index) }
+
+// findLogTableEnd puts the deleted range, the retained entries and logStateKey into separate tables. A table that
+// spanned two of them would overlap the whole retained log, which each compaction would then write again.
+func (s *Store) findLogTableEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	for _, endKey := range [][]byte{encodeEntryKey(s.deletedIndex.Load() + 1), logStateKey} {
+		if bytes.Compare(startKey, endKey) < 0 {
+			return pebble.SpanPolicy{}, endKey, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
+}
 
 // ReadLogState returns the State of the last durable write.
 func (s *Store) ReadLogState() (*pb.LogState, error) {
@@ -73,11 +85,11 @@ func (s *Store) WriteLog(writes []*replica.Write) error {
 		}
 	}
 	state := writes[len(writes)-1].State
-	if index := state.GetCompacted().GetIndex(); index > s.deletedIndex {
-		if err := batch.DeleteRange(encodeEntryKey(s.deletedIndex), encodeEntryKey(index+1), nil); err != nil {
+	if index := state.GetCompacted().GetIndex(); index > s.deletedIndex.Load() {
+		if err := batch.DeleteRange(encodeEntryKey(s.deletedIndex.Load()), encodeEntryKey(index+1), nil); err != nil {
 			return err
 		}
-		s.deletedIndex = index
+		s.deletedIndex.Store(index)
 	}
 	if err := writeRecord(batch, logStateKey, state); err != nil {
 		return err

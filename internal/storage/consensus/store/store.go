@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -50,7 +51,7 @@ type Store struct {
 	directory    string
 	log, state   *pebble.DB
 	stateOptions *pebble.Options
-	deletedIndex uint64 // entries up to it were deleted by this process
+	deletedIndex atomic.Uint64 // entries up to it were deleted by this process
 }
 
 // Open opens or creates the databases. If they are corrupt it moves them aside and starts empty,
@@ -84,6 +85,8 @@ func (s *Store) openDatabases(options Options) (err error) {
 	logOptions := s.newPebbleOptions(options)
 	// All members flush the same entries at the same time, so a large memtable stalls a whole quorum's fsyncs.
 	logOptions.MemTableSize, logOptions.MemTableStopWritesThreshold = 4<<20, 32
+	// A table that leaves level 0 alone and overlaps no other is moved instead of written again.
+	logOptions.Experimental.SpanPolicyFunc, logOptions.L0CompactionThreshold = s.findLogTableEnd, 2
 	logOptions.CacheSize = 8 << 20
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if s.log, err = pebble.Open(s.fs.PathJoin(s.directory, "log"), logOptions); err != nil {

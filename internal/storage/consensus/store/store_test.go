@@ -2,12 +2,15 @@ package store
 
 import (
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/proto/pb"
@@ -64,6 +67,29 @@ func TestDamagedDatabasesAreMovedAside(t *testing.T) {
 			t.Fatal("the damaged databases are still in use")
 		})
 	}
+}
+
+func TestLogEntriesAreNotRewritten(t *testing.T) {
+	const flushCount, entriesPerFlush, retainedCount, entryBytes = 48, 16, 128, 8 << 10
+	s := openStore(t, vfs.NewMem(), "data")
+	defer s.Close()
+	state := &pb.LogState{Version: 1}
+	for index := uint64(1); index <= flushCount*entriesPerFlush; index++ {
+		if index%retainedCount == 0 {
+			state.Compacted = &pb.LogPosition{Index: index - retainedCount}
+		}
+		entry := &raftpb.Entry{Index: &index, Data: make([]byte, entryBytes)}
+		require.NoError(t, s.WriteLog([]*replica.Write{{Entries: []*raftpb.Entry{entry}, State: state}}))
+		if index%entriesPerFlush == 0 {
+			require.NoError(t, s.log.Flush())
+			require.Eventually(t, func() bool { return s.log.Metrics().Compact.NumInProgress == 0 }, time.Minute, time.Millisecond)
+		}
+	}
+	total := s.log.Metrics().Total()
+	require.Less(t, total.TableBytesCompacted, uint64(flushCount*entriesPerFlush*entryBytes/2))
+	entries, err := s.ReadEntries(state.GetCompacted().GetIndex()+1, math.MaxUint64, math.MaxUint64)
+	require.NoError(t, err)
+	require.Len(t, entries, retainedCount)
 }
 
 func TestExportRefusesKeysOutsideTheState(t *testing.T) {
