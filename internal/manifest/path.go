@@ -15,19 +15,20 @@ func ValidatePath(path string) error {
 	if len(path) > MaxPathBytes {
 		return apierror.New(apierror.LimitExceeded, "path %.80q... has %d bytes, and the limit is %d", path, len(path), MaxPathBytes)
 	}
-	isValid := strings.IndexByte(path, 0) < 0
-	for start, end := 0, 0; isValid && end <= len(path); end++ {
+	// Unlike a split, this loop makes no call per name, which matters in deep trees.
+	for start, end, hasNUL := 0, 0, false; end <= len(path); end++ {
 		if end < len(path) && path[end] != '/' {
+			hasNUL = hasNUL || path[end] == 0
 			continue
 		}
 		name := path[start:end]
 		if len(name) > MaxNameBytes {
 			return apierror.New(apierror.LimitExceeded, "path %q has a name of %d bytes, and the limit is %d", path, len(name), MaxNameBytes)
 		}
-		isValid, start = name != "" && name != "." && name != "..", end+1
-	}
-	if !isValid {
-		return apierror.New(apierror.InvalidArgument, "path %q is not a normalized path relative to the workspace root", path)
+		if name == "" || name == "." || name == ".." || hasNUL {
+			return apierror.New(apierror.InvalidArgument, "path %q is not a normalized path relative to the workspace root", path)
+		}
+		start = end + 1
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package mountstore
 
 import (
+	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -23,7 +25,7 @@ import (
 
 const fixtureDirectory = "testdata/version1"
 
-var writeFixture = flag.Bool("write-fixture", false, "create "+fixtureDirectory)
+var writeFixture = flag.Bool("write-fixture", false, "create the fixture of the selected test")
 
 func openStore(t *testing.T, filesystem vfs.FS, directory string) *Store {
 	store, err := Open(filesystem, directory)
@@ -119,6 +121,52 @@ func TestTombstonesAreDurableAndPruned(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, map[id.Mount]bool{recent: true, last: true}, tombstones)
 	})
+}
+
+func TestPagedFixtureOpens(t *testing.T) {
+	const fixtureDirectory = "testdata/version2"
+	mountID := id.Mount{1}
+	if *writeFixture {
+		store, err := Open(vfs.Default, fixtureDirectory)
+		require.NoError(t, err)
+		require.NoError(t, store.Add(mountID, &pb.LocalMount{Generation: 3}))
+		_, err = store.SetPendingPage(mountID, 0, newUpdate().SavedPaths)
+		require.NoError(t, err)
+		require.NoError(t, store.Apply(mountID, Update{State: &pb.CommitState{Pending: &pb.PendingCommit{PageCount: 1}}}, Synced))
+		require.NoError(t, store.Close())
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
+	store := openStore(t, vfs.Default, directory)
+	mounts, err := store.Load()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, mounts[0].CommitState.GetPending().GetPageCount())
+	require.Empty(t, mounts[0].SavedPaths)
+	page, err := store.GetPendingPage(mountID, 0)
+	require.NoError(t, err)
+	require.Equal(t, "ancestor", string(page[0].GetContent()))
+
+	require.NoError(t, store.Apply(mountID, Update{State: &pb.CommitState{}, DeletesPendingPages: true}, Synced))
+	_, err = store.GetPendingPage(mountID, 0)
+	require.ErrorContains(t, err, "lacks page 0")
+}
+
+func TestDeletingALargeMountSparesItsNeighbors(t *testing.T) {
+	store := openStore(t, vfs.NewMem(), "state")
+	var update Update
+	for index := range 2 * maxPointDeletions {
+		update.SavedPaths = append(update.SavedPaths, &pb.SavedPath{Entry: &pb.Entry{Path: fmt.Append(nil, index)}})
+	}
+	for _, mountID := range []id.Mount{{1}, {2}, {3}} {
+		require.NoError(t, errors.Join(store.Add(mountID, &pb.LocalMount{}), store.Apply(mountID, update, Deferred)))
+	}
+	require.NoError(t, store.Delete(id.Mount{2}))
+	mounts, err := store.Load()
+	require.NoError(t, err)
+	require.Len(t, mounts, 2)
+	for _, mount := range mounts {
+		require.Len(t, mount.SavedPaths, len(update.SavedPaths))
+	}
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
