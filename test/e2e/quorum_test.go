@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,9 @@ func TestMinorityFailureIsToleratedAndMajorityFailureFailsClosed(t *testing.T) {
 		output, exitCode := cluster.RunCLI(reader, "mount", "ws", target, "--json")
 		require.Equal(t, 75, exitCode, output)
 		require.Contains(t, output, `"code":"unavailable"`)
+		// A slow executor may miss the deadline, and only it knows that nothing was mounted.
+		output, exitCode = cluster.RunCLI(reader, "mount", "ws", target, "--json", "--timeout", "2s")
+		require.True(t, exitCode == 75 || exitCode == 76 && strings.Contains(output, "no reply from executor"), output)
 		require.NoDirExists(t, target)
 		mounts, err := reader.Client.ListMounts(t.Context())
 		require.NoError(t, err)

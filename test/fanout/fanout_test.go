@@ -26,7 +26,7 @@ import (
 var (
 	executorCount  = flag.Int("executors", 12, "number of executors that mount at once")
 	workspaceBytes = flag.Int64("bytes", 20_000_000, "size of the workspace")
-	checksTargets  = flag.Bool("targets", false, "use the default timeouts and check the traffic targets, which hedges on an overloaded machine can miss")
+	checksTargets  = flag.Bool("targets", false, "use the default timeouts, and count against the traffic targets the hedges that an overloaded machine causes")
 )
 
 const (
@@ -128,10 +128,13 @@ func TestStorageSendsOneCopyPerZone(t *testing.T) {
 	f.startMounts()()
 	sent, maxReceived := f.measureTraffic()
 	require.Greater(t, sent, 2.9)
-	if *checksTargets {
-		require.LessOrEqual(t, sent, 3.3)
-		require.LessOrEqual(t, maxReceived, 1.1)
+	var hedged float64
+	if !*checksTargets {
+		const maxHedgeBytes = 1 << 20
+		hedged = sumMetric(f.executors, "snapws_pack_hedges_total") * maxHedgeBytes / f.compressedBytes
 	}
+	require.LessOrEqual(t, sent, 3.3+hedged)
+	require.LessOrEqual(t, maxReceived, 1.1+hedged)
 	var zones []string
 	for _, executor := range f.executors {
 		require.Less(t, executor.ReadMetric("snapws_fetch_bytes_total", "source=peer"), 1.1*f.compressedBytes)

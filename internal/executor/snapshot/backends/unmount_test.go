@@ -13,6 +13,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/test/testcluster"
 )
 
 var errUncommitted = apierror.New(apierror.UncommittedChanges, "the mount has changes")
@@ -33,6 +34,9 @@ func repeatWhileBusy(operation func() error) error {
 	return err
 }
 
+// The namespace keeps other programs from inheriting a bind mount, which would keep its source busy.
+func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
+
 // checkBusyWhileRunning checks that a process keeps a mount busy, and can still write to it afterwards.
 func checkBusyWhileRunning(f *fixture, arguments ...string) {
 	base := f.createBase("mkdir d")
@@ -44,8 +48,7 @@ func checkBusyWhileRunning(f *fixture, arguments ...string) {
 	f.requireCode(f.replace(mount, base, nil), apierror.Busy)
 	require.NoError(f, stop())
 	f.requireChanges(mount, "+d/late")
-	// Another program's namespace may have inherited the bind mount, and keeps it until that program ends.
-	require.NoError(f, repeatWhileBusy(func() error { return mount.Unmount(f.Context(), nil) }))
+	require.NoError(f, mount.Unmount(f.Context(), nil))
 }
 
 func TestProcessKeepsMountBusy(t *testing.T) {
