@@ -57,9 +57,45 @@ func (s *Session) PlayEditStep(ctx context.Context) bool {
 	}
 	outcome, isUsable := s.Commit(ctx, s.ChoosePreconditions())
 	if isUsable && outcome == history.Refused {
-		return s.CheckContent() && s.CheckStatus(ctx) && s.Random.IntN(4) == 0
+		return s.CheckContent() && s.CheckStatus(ctx) && (s.Random.IntN(4) != 0 || s.checkCommitToFork(ctx)) && s.Random.IntN(4) == 0
 	}
 	return isUsable
+}
+
+// checkCommitToFork saves the mount as a new workspace, which must have the reference's content. The fork stays, for verify.
+func (s *Session) checkCommitToFork(ctx context.Context) bool {
+	name, path := "saved-"+filepath.Base(s.NewPath()), s.NewPath()
+	s.Executor.files.RLock()
+	err := s.runCall(ctx, &history.Operation{}, func(ctx context.Context) error {
+		if _, err := s.Executor.Client.Commit(ctx, s.path, client.CommitOptions{ToFork: name}); err != nil {
+			return err
+		}
+		_, err := s.Executor.Client.Mount(ctx, name, path, client.MountOptions{ReadOnly: true})
+		return err
+	})
+	if err == nil {
+		var actual tree.Listing
+		if actual, err = tree.Scan(path); err == nil {
+			err = tree.CompareListings(dropTimes(s.scanReference()), dropTimes(actual))
+		}
+	}
+	s.Executor.files.RUnlock()
+	if err != nil && !isRetryable(err) {
+		s.reportFailure("P2: commit to a fork", err)
+	}
+	if err := RemoveMount(ctx, s.Executor.Client, path); err != nil {
+		s.reportFailure("unmount of a fork", err)
+	}
+	return err == nil
+}
+
+// dropTimes clears the modification times, since a change of one alone is not saved.
+func dropTimes(listing tree.Listing) tree.Listing {
+	for path, entry := range listing {
+		entry.ModifiedNanos = 0
+		listing[path] = entry
+	}
+	return listing
 }
 
 // PlayAppendRun appends to the journal with a union merge, which must never be refused.
