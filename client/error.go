@@ -19,6 +19,7 @@ const (
 	ErrPermissionDenied   = Code(apierror.PermissionDenied)
 	ErrUncommittedChanges = Code(apierror.UncommittedChanges)
 	ErrBaseExpired        = Code(apierror.BaseExpired)
+	ErrBaseDamaged        = Code(apierror.BaseDamaged)
 	ErrCommandFailed      = Code(apierror.CommandFailed)
 	ErrInternal           = Code(apierror.Internal)
 	// ErrConflict comes with Error.Conflicts. The mount keeps its changes.

@@ -26,6 +26,7 @@ const (
 	PermissionDenied   Code = "permission_denied"
 	UncommittedChanges Code = "uncommitted_changes"
 	BaseExpired        Code = "base_expired"
+	BaseDamaged        Code = "base_damaged"
 	CommandFailed      Code = "command_failed"
 	Internal           Code = "internal"
 	Usage              Code = "usage"
@@ -54,6 +55,7 @@ var connectCodes = map[Code]connect.Code{
 	PermissionDenied:   connect.CodePermissionDenied,
 	UncommittedChanges: connect.CodeFailedPrecondition,
 	BaseExpired:        connect.CodeFailedPrecondition,
+	BaseDamaged:        connect.CodeDataLoss,
 	Internal:           connect.CodeInternal,
 	Conflict:           connect.CodeAborted,
 	Unavailable:        connect.CodeUnavailable,

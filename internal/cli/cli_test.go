@@ -19,7 +19,7 @@ import (
 
 func TestExitCodes(t *testing.T) {
 	for exitCode, codes := range map[int]string{
-		1:  "not_found already_exists invalid_argument limit_exceeded permission_denied uncommitted_changes base_expired command_failed internal",
+		1:  "not_found already_exists invalid_argument limit_exceeded permission_denied uncommitted_changes base_expired base_damaged command_failed internal",
 		2:  "usage",
 		3:  "conflict",
 		75: "unavailable busy no_space",

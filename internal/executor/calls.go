@@ -75,7 +75,7 @@ func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.
 		code, level := "ok", slog.LevelDebug
 		if err != nil {
 			code = string(apierror.From(err).Code)
-			if code == string(apierror.Internal) || apierror.Code(code).IsRetryable() {
+			if code == string(apierror.Internal) || code == string(apierror.BaseDamaged) || apierror.Code(code).IsRetryable() {
 				level = slog.LevelWarn
 			}
 		}

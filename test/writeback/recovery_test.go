@@ -191,7 +191,7 @@ func TestDamagedBaseCannotCommitItsBytes(t *testing.T) {
 		}
 		return err
 	}))
-	require.Contains(t, r.execute("cp large copy").failCommit(plain, client.ErrUnavailable).Message, "damaged")
+	require.Contains(t, r.execute("cp large copy").failCommit(plain, client.ErrBaseDamaged).Message, "damaged")
 	mounts, err := r.client.ListMounts(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, mounts[0].Problem, "damaged")

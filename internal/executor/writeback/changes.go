@@ -265,7 +265,7 @@ func (l *Ledger) checkBase(changes changeList) error {
 	}
 	for c := range changes.all() {
 		if slices.ContainsFunc(c.after.Chunks, func(hash chunk.Hash) bool { return !known[hash] }) {
-			return apierror.New(apierror.Unavailable, "the cache under %q is damaged (%v), so %q may hold wrong bytes that the run read from it; "+
+			return apierror.New(apierror.BaseDamaged, "the cache under %q is damaged (%v), so %q may hold wrong bytes that the run read from it; "+
 				"nothing was committed or discarded: check the changed files, copy them into a new mount, and unmount this one with --discard",
 				l.record.GetDirectory(), damage, c.after.Path)
 		}

@@ -11,6 +11,7 @@ from ._rerun import CommitOptions, MountOptions
 from ._sync import Client, Mount
 from .errors import (
     AlreadyExistsError,
+    BaseDamagedError,
     BaseExpiredError,
     BusyError,
     ConflictError,
@@ -52,6 +53,7 @@ __all__ = [
     "AlreadyExistsError",
     "AsyncClient",
     "AsyncMount",
+    "BaseDamagedError",
     "BaseExpiredError",
     "BusyError",
     "Change",

@@ -48,6 +48,12 @@ class BaseExpiredError(SnapwsError):
     code = "base_expired"
 
 
+class BaseDamagedError(SnapwsError):
+    """The cache under the mount is damaged. It keeps its changes: check them, and copy them to a new mount."""
+
+    code = "base_damaged"
+
+
 class InternalError(SnapwsError):
     code = "internal"
 
