@@ -34,7 +34,7 @@ func getBenchmarkPath(file int) string {
 
 // newBenchmarkCluster returns a cluster on disk, with the database options of a storage node.
 func newBenchmarkCluster(b *testing.B) *statetest.Cluster {
-	databases, err := store.Open(store.Options{FS: vfs.Default, Directory: b.TempDir(), CacheBytes: 384 << 20, OnFailure: func(err error) { b.Error(err) }})
+	databases, err := store.Open(store.Options{FS: vfs.Default, Directory: b.TempDir(), CacheBytes: 224 << 20, OnFailure: func(err error) { b.Error(err) }})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, databases.Close()) })
 	c := statetest.New(b)
