@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jellydator/ttlcache/v3"
-
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/id"
@@ -43,7 +41,7 @@ func (s *Store) LoadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, er
 		defer cancel()
 		index, err := s.config.Client.ReadIndex(ctx, record)
 		if err == nil {
-			s.indexes.Set(layout.PackID, index, ttlcache.NoTTL)
+			s.indexes.add(layout.PackID, index)
 		}
 		return index, err
 	})

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/jellydator/ttlcache/v3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -34,7 +33,6 @@ const (
 	DefaultScrubRate    = 16 << 20
 	DefaultReencodeRate = 96 << 20
 
-	indexCacheBytes = 192 << 20
 	// maxConcurrentJobs bounds the packs that repair and re-encoding hold in memory.
 	maxConcurrentJobs = 3
 
@@ -97,7 +95,7 @@ type Config struct {
 type Store struct {
 	config     Config
 	shards     *shardDirectory
-	indexes    *ttlcache.Cache[id.Pack, *pack.Index]
+	indexes    indexCache
 	indexLoads singleflight.Group
 	admission  admission
 	peers      peerMonitor
@@ -122,9 +120,7 @@ func Open(config Config) (*Store, error) {
 	config.ScrubRate, config.FS = cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.FS, vfs.Default)
 	store := &Store{
 		config: config, admission: newAdmission(), peers: peerMonitor{states: map[uint64]peerState{}},
-		indexes: ttlcache.New(ttlcache.WithMaxCost(indexCacheBytes, func(item ttlcache.CostItem[id.Pack, *pack.Index]) uint64 {
-			return uint64(item.Value.GetMemorySize()) + 256
-		})),
+		indexes:   newIndexCache(),
 		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
 		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
 		pacer: newBackgroundPacer(cmp.Or(config.ReencodeRate, DefaultReencodeRate)),

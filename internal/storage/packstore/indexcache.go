@@ -1,0 +1,32 @@
+package packstore
+
+import (
+	"time"
+
+	"github.com/jellydator/ttlcache/v3"
+
+	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/pack"
+)
+
+const (
+	indexCacheBytes = 192 << 20
+	// indexIdleTimeout removes the indexes of deleted packs, which would otherwise fill the cache.
+	indexIdleTimeout = 15 * time.Minute
+)
+
+// indexCache holds the pack indexes that were used recently.
+type indexCache struct {
+	*ttlcache.Cache[id.Pack, *pack.Index]
+}
+
+func newIndexCache() indexCache {
+	return indexCache{ttlcache.New(ttlcache.WithMaxCost(indexCacheBytes, func(item ttlcache.CostItem[id.Pack, *pack.Index]) uint64 {
+		return uint64(item.Value.GetMemorySize()) + 256
+	}))}
+}
+
+func (c indexCache) add(packID id.Pack, index *pack.Index) {
+	c.DeleteExpired()
+	c.Set(packID, index, indexIdleTimeout)
+}
