@@ -21,8 +21,31 @@ Counting every copy of the mount would be literal, but each new namespace inheri
 an inherited copy. An unused copy is no different from an absolute path that any process could still open; after the remount it cannot be written.
 
 The first version read `/proc/PID/mountinfo` for each unmount. With 1,500 runs ending together, 617 threads were blocked in that read, the load average reached 390, and unmounts took up to 14 s.
-Now `listmount` examines only the mounts that are younger than this one, with their devices cached, and `/proc` is read only when a copy exists or the kernel is older than 6.12,
-once for all waiting callers. The check takes 0.2 ms.
+So `listmount` looks for a second mount of the same device, and `/proc` is read only when one exists or the kernel is older than 6.12, once for all waiting callers.
+
+## Many executors on one kernel
+
+`listmount` gives only IDs, `statmount` gives one mount's device, and each call takes the lock that every mount operation of the machine needs. We tried three designs with `test/soak`:
+111 runs a second, a file system per executor, and a 32-core VM on which other jobs used about five cores. One run each.
+
+| design | executors | result |
+| --- | --- | --- |
+| each unmount lists the mounts that are newer than its own; each executor caches their devices | 300 | Steady up to 6,600 mounts, then collapse with a third of the processors idle. Of 20,814 threads, 16,039 waited in `statmount`: once writers queue for the lock, each of an unmount's hundreds of calls waits for the whole queue. |
+| the same, with the devices in shared memory, so that one `statmount` serves all executors | 1,000 | Steady up to 13,400 mounts. At 15,400 the median mount took 0.2 to 0.7 s, and then 1.9 s. A listing costs about 0.3 µs a mount, and the listings held the lock for about 45% of the time. |
+| **all unmounts of the machine share each scan, and a pause follows it** | 1,000 | Steady at 15,500 mounts, with a median mount of 12 to 17 ms. Chosen. |
+
+The third run also had batched closes of detached mounts and more CPU weight against the other jobs, so its gain was not measured alone.
+
+A scan is still linear in the machine's mounts, because the kernel cannot list the mounts of one superblock. But it no longer belongs to an unmount: the pause is 8 times the scan's duration, up to 50 ms,
+so the machine pays a bounded share of the lock at any rate of unmounts. The price is that an unmount waits for the next scan: its median is 80 ms with 15,500 mounts. That is outside a run's overhead.
+A result counts only if its scan began after the unmount asked, so it is as current as a scan of its own.
+
+Rejected on paper:
+
+- Resuming at the last ID seen. `open_tree` assigns the ID and `move_mount` attaches later, so a sandbox's bind mount can appear behind the cursor. `TestCopyThatIsAttachedLateIsBusy` keeps that case.
+- Mount events from fanotify are exact, but need Linux 6.15, and a user may have only 128 groups by default.
+- Asking whether the mount has propagation peers takes constant time, and misses every private copy.
+- Dropping all references and watching whether the superblock ends cannot be undone.
 
 ## The sync itself
 
