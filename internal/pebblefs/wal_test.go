@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,28 +40,81 @@ func TestSmallRecordsRarelyExtendALog(t *testing.T) {
 	require.Equal(t, expected, bytes.TrimRight(content, "\x00"))
 }
 
-// The small memtable makes Pebble rotate and recycle its logs.
-func TestSyncedWritesSurviveRepeatedPowerLoss(t *testing.T) {
-	random, disk := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem()
-	expected := map[string][]byte{}
-	for range 30 {
+// observedFS calls beforeSync before each fsync of a new or recycled file.
+type observedFS struct {
+	vfs.FS
+	beforeSync func()
+}
+
+func (fs observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return observedFile{file, fs.beforeSync}, err
+}
+
+func (fs observedFS) ReuseForWrite(oldName, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(oldName, name, category)
+	return observedFile{file, fs.beforeSync}, err
+}
+
+type observedFile struct {
+	vfs.File
+	beforeSync func()
+}
+
+func (f observedFile) SyncData() error {
+	f.beforeSync()
+	return f.File.SyncData()
+}
+
+func getValue(index int64) []byte {
+	random := rand.New(rand.NewPCG(uint64(index), 0))
+	return bytes.Repeat([]byte{byte(index)}, 1+random.IntN(1<<random.IntN(18)))
+}
+
+// A power loss precedes a fourth of the fsyncs, and keeps a random half of the unsynced blocks. That leaves
+// torn records, before zeros and before a recycled log's old records. Each round continues from the last crash of the one before.
+func TestSyncedWritesSurvivePowerLoss(t *testing.T) {
+	type crash struct {
+		disk        *vfs.MemFS
+		syncedCount int64
+	}
+	var recycledCount atomic.Int64
+	openDatabase := func(fs vfs.FS) *pebble.DB {
 		database, err := pebble.Open("db", &pebble.Options{
-			FS: pebblefs.PrefillLogs(pebblefs.OrderMarkers(disk)), MemTableSize: 512 << 10, FormatMajorVersion: pebble.FormatValueSeparation,
+			FS: pebblefs.PrefillLogs(pebblefs.OrderMarkers(fs)), MemTableSize: 512 << 10, FormatMajorVersion: pebble.FormatValueSeparation,
+			EventListener: &pebble.EventListener{WALCreated: func(info pebble.WALCreateInfo) { recycledCount.Add(int64(min(info.RecycledFileNum, 1))) }},
 		})
 		require.NoError(t, err)
-		for key, value := range expected {
-			actual, closer, err := database.Get([]byte(key))
-			require.NoError(t, err)
-			require.Equal(t, value, actual)
-			require.NoError(t, closer.Close())
-		}
-		for index := range random.IntN(200) {
-			key, value := fmt.Sprint(index), bytes.Repeat([]byte{byte(random.Int())}, 1+random.IntN(1<<random.IntN(18)))
-			require.NoError(t, database.Set([]byte(key), value, pebble.Sync))
-			expected[key] = value
-		}
-		require.NoError(t, database.Set([]byte("unsynced"), make([]byte, random.IntN(100<<10)), pebble.NoSync))
-		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
-		require.NoError(t, database.Close())
+		return database
 	}
+	random, last := rand.New(rand.NewPCG(1, 2)), crash{disk: vfs.NewCrashableMem()}
+	for range 3 {
+		var mutex sync.Mutex
+		var crashes []crash
+		var syncedCount atomic.Int64
+		syncedCount.Store(last.syncedCount)
+		database := openDatabase(observedFS{last.disk, func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if count := syncedCount.Load(); random.IntN(4) == 0 {
+				crashes = append(crashes, crash{last.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), count})
+			}
+		}})
+		for index := last.syncedCount; index < last.syncedCount+200; index++ {
+			require.NoError(t, database.Set(fmt.Append(nil, index), getValue(index), pebble.Sync))
+			syncedCount.Add(1)
+		}
+		require.NoError(t, database.Close())
+		for _, last = range crashes {
+			database := openDatabase(last.disk.CrashClone(vfs.CrashCloneCfg{}))
+			for index := max(last.syncedCount-200, 0); index < last.syncedCount; index++ {
+				value, closer, err := database.Get(fmt.Append(nil, index))
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(getValue(index), value))
+				require.NoError(t, closer.Close())
+			}
+			require.NoError(t, database.Close())
+		}
+	}
+	require.Positive(t, recycledCount.Load())
 }
