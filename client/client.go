@@ -12,34 +12,124 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"net"
+	"net/http"
+	"net/http/httptrace"
 	"os"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/requestbody"
+	"github.com/quillfern/snapws/internal/socketpath"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
-const progressInterval = 200 * time.Millisecond
+const (
+	maxIdleConnections = 64
+	progressInterval   = 200 * time.Millisecond
+	// The executor's deadline precedes the caller's by a fifth of the timeout, and by at
+	// most this. Its verdict, which can tell unavailable from outcome_unknown, then arrives in time.
+	maxReplyMargin = time.Second
+)
 
 // Client is safe for concurrent use.
 type Client struct {
-	transport *transport
-	service   pbconnect.ExecutorServiceClient
+	socketPath string
+	transport  *http.Transport
+	service    pbconnect.ExecutorServiceClient
 }
 
 // New returns a client of the executor at socketPath. It connects on first use.
 func New(socketPath string) *Client {
-	t := &transport{socketPath: socketPath, idle: make(chan *connection, maxIdleConnections)}
-	return &Client{t, pbconnect.NewExecutorServiceClient(t, "http://executor", connect.WithAcceptCompression("gzip", nil, nil))}
+	c := &Client{socketPath: socketPath}
+	c.transport = &http.Transport{DialContext: c.dial, MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
+	c.service = pbconnect.NewExecutorServiceClient(httpClient{c.transport}, "http://executor",
+		connect.WithAcceptCompression("gzip", nil, nil))
+	return c
 }
 
 // Close closes the idle connections. Mounts are not affected.
-func (c *Client) Close() { c.transport.closeIdleConnections() }
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	path, release, err := socketpath.Shorten(c.socketPath)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	connection, err := new(net.Dialer).DialContext(ctx, "unix", path)
+	if err != nil {
+		return nil, err
+	}
+	return &countingConnection{Conn: connection}, nil
+}
+
+// countingConnection counts the writes that may have reached the executor.
+type countingConnection struct {
+	net.Conn
+	writeCount atomic.Int64
+}
+
+func (c *countingConnection) Write(data []byte) (int, error) {
+	c.writeCount.Add(1)
+	count, err := c.Conn.Write(data)
+	if count == 0 {
+		c.writeCount.Add(-1)
+	}
+	return count, err
+}
+
+// exchange is the transport state of one call.
+type exchange struct {
+	requestID string
+	mutex     sync.Mutex
+	// initialCounts holds each connection's writeCount when the call acquired it.
+	initialCounts map[*countingConnection]int64
+}
+
+type exchangeKey struct{}
+
+func (e *exchange) recordConnection(info httptrace.GotConnInfo) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	connection := info.Conn.(*countingConnection)
+	e.initialCounts[connection] = connection.writeCount.Load()
+}
+
+func (e *exchange) isSent() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for connection, initialCount := range e.initialCounts {
+		if connection.writeCount.Load() != initialCount {
+			return true
+		}
+	}
+	return false
+}
+
+type httpClient struct{ transport *http.Transport }
+
+func (h httpClient) Do(request *http.Request) (*http.Response, error) {
+	if state, ok := request.Context().Value(exchangeKey{}).(*exchange); ok {
+		request.Header.Set("Snapws-Request-Id", state.requestID)
+	}
+	if deadline, ok := request.Context().Deadline(); ok {
+		timeout := time.Until(deadline)
+		timeout -= min(timeout/5, maxReplyMargin)
+		request.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(min(max(timeout.Milliseconds(), 1), 1e10-1), 10))
+	}
+	if err := requestbody.Buffer(request); err != nil {
+		return nil, err
+	}
+	return h.transport.RoundTrip(request)
+}
 
 // Progress describes a long transfer. TotalBytes is 0 if it is unknown.
 type Progress struct {
@@ -78,7 +168,7 @@ func call[Request proto.Message, Response any](ctx context.Context, c *Client, l
 	if _, err := proto.Marshal(request); err != nil {
 		return *new(Response), newError(ErrInvalidArgument, "names, labels and messages must be UTF-8: %w", err)
 	}
-	state := &exchange{requestID: rand.Text()}
+	state := &exchange{requestID: rand.Text(), initialCounts: map[*countingConnection]int64{}}
 	if report, ok := ctx.Value(progressKey{}).(func(Progress)); ok {
 		pollContext, cancel := context.WithCancel(ctx)
 		var poller sync.WaitGroup
@@ -86,10 +176,10 @@ func call[Request proto.Message, Response any](ctx context.Context, c *Client, l
 		defer poller.Wait()
 		defer cancel()
 	}
-	ctx = context.WithValue(ctx, exchangeKey{}, state)
+	ctx = httptrace.WithClientTrace(context.WithValue(ctx, exchangeKey{}, state), &httptrace.ClientTrace{GotConn: state.recordConnection})
 	response, err := method(ctx, request)
 	if err != nil {
-		return response, c.classifyError(err, state.isSent.Load(), lostReplyCode)
+		return response, c.classifyError(err, state.isSent(), lostReplyCode)
 	}
 	return response, nil
 }
@@ -112,15 +202,15 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 	}
 	switch {
 	case !sent && errors.Is(err, os.ErrPermission):
-		return newError(ErrPermissionDenied, "connect to executor %q: %w", c.transport.socketPath, err)
+		return newError(ErrPermissionDenied, "connect to executor %q: %w", c.socketPath, err)
 	case !sent:
-		return newError(ErrUnavailable, "executor %q is unreachable: %w", c.transport.socketPath, err)
+		return newError(ErrUnavailable, "executor %q is unreachable: %w", c.socketPath, err)
 	case code == connect.CodeUnimplemented:
-		return newError(ErrInternal, "executor %q does not implement this call: %w", c.transport.socketPath, err)
+		return newError(ErrInternal, "executor %q does not implement this call: %w", c.socketPath, err)
 	case lostReplyCode == ErrOutcomeUnknown:
-		return newError(ErrOutcomeUnknown, "no reply from executor %q, so the request may be applied: %w", c.transport.socketPath, err)
+		return newError(ErrOutcomeUnknown, "no reply from executor %q, so the request may be applied: %w", c.socketPath, err)
 	default:
-		return newError(lostReplyCode, "no reply from executor %q: %w", c.transport.socketPath, err)
+		return newError(lostReplyCode, "no reply from executor %q: %w", c.socketPath, err)
 	}
 }
 

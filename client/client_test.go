@@ -205,7 +205,7 @@ func TestCallsReuseAConnectionAndOutliveIt(t *testing.T) {
 	require.Same(t, addresses[0], addresses[1])
 
 	require.NoError(t, server.Close())
-	serveExecutor(t, executor, client.transport.socketPath)
+	serveExecutor(t, executor, client.socketPath)
 	_, err := client.ListMounts(t.Context())
 	require.NoError(t, err)
 	require.NotSame(t, addresses[0], addresses[2])

@@ -1,10 +1,7 @@
 package transport
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
 	"net"
 	"net/http"
 	"runtime"
@@ -13,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/requestbody"
 )
 
 // A TLS handshake costs a server far more than a request, and HTTP/1.1 opens a connection for each
@@ -72,9 +71,6 @@ func (c *admittedConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// maxCoalescedBodyBytes is the size of net/http's write buffer.
-const maxCoalescedBodyBytes = 4 << 10
-
 type requestContextKey struct{}
 
 // requestContextSender passes a request's context to the dial function, whose own context outlives the request.
@@ -84,14 +80,8 @@ func (s requestContextSender) RoundTrip(request *http.Request) (*http.Response, 
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	request = request.WithContext(context.WithValue(request.Context(), requestContextKey{}, ctx))
-	// net/http sends the header in a packet of its own unless it recognizes the body as one in memory.
-	if request.GetBody != nil && request.ContentLength > 0 && request.ContentLength <= maxCoalescedBodyBytes {
-		data := make([]byte, request.ContentLength)
-		_, err := io.ReadFull(request.Body, data)
-		if err = errors.Join(err, request.Body.Close()); err != nil {
-			return nil, err
-		}
-		request.Body = io.NopCloser(bytes.NewReader(data))
+	if err := requestbody.Buffer(request); err != nil {
+		return nil, err
 	}
 	return s.Transport.RoundTrip(request)
 }
