@@ -25,6 +25,7 @@ type fakeCluster struct {
 	// silentID accepts requests and never answers.
 	silentID      atomic.Uint64
 	proposalCount atomic.Int64
+	pollCount     atomic.Int64
 	onPropose     func(ctx context.Context) (*pb.Result, error)
 	stops         []context.CancelFunc
 	client        *Client
@@ -43,7 +44,11 @@ func (n fakeNode) waitIfSilent(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (n fakeNode) GetNodeStatus(ctx context.Context, _ *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+func (n fakeNode) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+	n.cluster.pollCount.Add(1)
+	for start := time.Now(); request.GetKnownLeaderId() == n.cluster.leaderID.Load() && time.Since(start) < LongPollPeriod; {
+		time.Sleep(time.Millisecond)
+	}
 	leaderID := n.cluster.leaderID.Load()
 	return &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: &pb.NodeStatus{State: "ready"}}, n.waitIfSilent(ctx)
 }
@@ -120,6 +125,18 @@ func TestProposeFollowsTheLeader(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, result.GetIndex())
 	require.EqualValues(t, 2, cluster.proposalCount.Load())
+}
+
+func TestSlowLeaderCausesOneLongPollPerFollower(t *testing.T) {
+	cluster := startFakeCluster(t, func(context.Context) (*pb.Result, error) {
+		time.Sleep(10 * minPollInterval)
+		return &pb.Result{}, nil
+	})
+	require.NoError(t, cluster.client.Refresh(t.Context()))
+	pollCount, start := cluster.pollCount.Load(), time.Now()
+	_, err := cluster.client.Submit(t.Context(), &pb.Command{})
+	require.NoError(t, err)
+	require.LessOrEqual(t, cluster.pollCount.Load()-pollCount, 2*int64(1+time.Since(start)/LongPollPeriod))
 }
 
 func TestOnlyAnUnsentCommandIsUnavailable(t *testing.T) {

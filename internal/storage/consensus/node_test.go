@@ -203,3 +203,18 @@ func TestBootstrapIsOneTime(t *testing.T) {
 	_, err = Open(t.Context(), config)
 	require.ErrorContains(t, err, `belongs to cluster "test"`)
 }
+
+func TestWaitForOtherLeader(t *testing.T) {
+	c := newTestCluster(t, 3, nil)
+	c.propose(1)
+	leader, follower := c.findLeader(), c.listFollowers()[0]
+	leaderID := leader.node.Load().Status().LeaderID
+	nextID := make(chan uint64, 1)
+	go func() {
+		if follower.node.Load().WaitForOtherLeader(t.Context(), leaderID) == nil {
+			nextID <- follower.node.Load().Status().LeaderID
+		}
+	}()
+	c.kill(leader)
+	require.NotEqual(t, leaderID, <-nextID)
+}
