@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/identity"
@@ -49,6 +50,7 @@ type node struct {
 type Client struct {
 	self       *identity.Identity
 	httpClient *http.Client
+	mounts     mountThrottle
 
 	mutex      sync.Mutex
 	membership *pb.Membership
@@ -67,6 +69,7 @@ func New(self *identity.Identity, httpClient *http.Client) (*Client, error) {
 		return nil, err
 	}
 	client := &Client{self: self, httpClient: httpClient, leader: leaderGuess{changed: make(chan struct{})}}
+	client.mounts.slots = semaphore.NewWeighted(maxThrottledMounts)
 	client.setMembership(membership)
 	return client, nil
 }

@@ -31,7 +31,14 @@ func (c *Client) NewCommand() *pb.Command {
 // means that this call proposed nothing.
 func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.ProposeResponse, error) {
 	mayBeProposed, timeout := false, firstProposeTimeout
-	attempt := func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ProposeResponse, error) {
+	attempt := func(ctx context.Context, api pbconnect.StorageServiceClient) (_ *pb.ProposeResponse, attemptErr error) {
+		if request.GetCommand().GetOpenMount() != nil {
+			finish, err := c.mounts.admitAttempt(ctx)
+			if err != nil {
+				return nil, err
+			}
+			defer func() { finish(attemptErr) }()
+		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		var isConnected atomic.Bool
