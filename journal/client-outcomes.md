@@ -13,7 +13,7 @@ saved. A needless 76 sends it down the slow path of resolving a commit that does
 | `httptrace.GotConn` means sent | Safe, but after an executor restart the write on a dead pooled connection fails with nothing sent, and would be reported as 76. |
 | **count the writes on the call's connections** | Chosen. A write is counted before the system call and uncounted if it moved no byte, so a race errs towards 76. |
 
-The Python client cannot see httpx's writes, so it uses the second rule. httpx drops a closed pooled connection before using it.
+The Python client opens a connection for each call, and counts a request as sent once all of it is written.
 
 A test found a case that I had assumed away. When a request cannot be encoded, as with a name that is not UTF-8, Connect still sends an
 empty request and then returns the encoding error. The client reported `outcome_unknown`, correctly by its own rule. It now encodes first.

@@ -20,6 +20,10 @@ def commit_file(client, workspace, name, content, **options):
         return mount.commit(**options)
 
 
+def encode_reply(body):
+    return b"HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body)
+
+
 def test_round_trip(client, tmp_path):
     name = os.fsdecode(b"not-utf-8-\xff")
     (tmp_path / "file").write_text("old")
@@ -144,7 +148,7 @@ def test_outcome_is_unknown_only_for_sent_mutation(client_class, tmp_path: Path)
 
 
 def test_every_truncated_reply_is_an_unknown_outcome(tmp_path: Path):
-    reply = b'HTTP/1.0 200 OK\r\nContent-Type: application/json\r\n\r\n{"generation": "2"}'
+    reply = encode_reply(b'{"generation": "2"}')
     client = snapws.Client(tmp_path / "s", timeout=60)
     with sockets.socket(sockets.AF_UNIX) as executor, concurrent.futures.ThreadPoolExecutor() as pool:
         executor.bind(str(tmp_path / "s"))
@@ -168,9 +172,8 @@ def test_slow_call_reports_progress(tmp_path: Path):
         with executor.accept()[0] as call, executor.accept()[0] as poll:
             request_id = call.recv(1 << 16).split(b"Snapws-Request-Id: ")[1].split()[0]
             assert poll.recv(1 << 16).endswith(b'{"requestId": "%s"}' % request_id)
-            call.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"generation": "2"}')
-            call.close()
-            poll.sendall(b'HTTP/1.0 200 OK\r\n\r\n{"phase": "fetch", "doneBytes": "1"}')
+            call.sendall(encode_reply(b'{"generation": "2"}'))
+            poll.sendall(encode_reply(b'{"phase": "fetch", "doneBytes": "1"}'))
         assert (prefetch.result(), reports) == (2, [snapws.Progress("fetch", 1, 0)])
 
 

@@ -1,7 +1,6 @@
 """The Connect protocol with JSON messages. It never blocks: it yields what the client must wait for.
 
-Each call has its own connection and uses HTTP/1.0, whose response is neither chunked nor followed by another.
-journal/python-client.md compares that with an HTTP library.
+Each call has its own connection, and h11 speaks HTTP on it. journal/python-client.md compares that with httpx.
 """
 
 import base64
@@ -16,8 +15,11 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeAlias, TypeVar, cast
+
+import h11
 
 from . import errors
 from .results import Conflict, Progress
@@ -140,28 +142,26 @@ class _Exchange:
         self._settings, self._call, self._deadline = settings, call, deadline
         self._is_stream = call.is_reservation or call.receive is not None
         self._request_id = os.urandom(16).hex()
-        self._buffer = bytearray()
+        self._http = h11.Connection(h11.CLIENT)
+        self._body = bytearray()
         self._is_sent = False
 
     def run(self) -> Generator[Wait, bool, Any]:
         request = self._encode_request()
         with self._connect() as self._connection:
             yield from self._send(request)
-            while (header_length := self._buffer.find(b"\r\n\r\n")) < 0:
-                yield from self._receive()
-            status = bytes(self._buffer.split(b"\r\n", 1)[0].partition(b" ")[2]).decode(errors="replace")
-            del self._buffer[: header_length + 4]
-            if status.startswith("200") and self._is_stream:
+            response = cast(h11.Response, (yield from self._receive_event()))
+            is_success = response.status_code == HTTPStatus.OK
+            if is_success and self._is_stream:
                 return (yield from self._read_stream())
-            while (yield from self._receive(may_end=True)):
+            while (yield from self._extend_body()):
                 pass
-        try:
-            message: Message = json.loads(self._buffer)
-        except ValueError as error:
-            if self._buffer.startswith(b"404 page not found"):
-                raise errors.InternalError(f"the executor does not implement {self._call.method}") from None
-            raise self._describe_lost_reply(f"incomplete response with HTTP status {status}") from error
-        if not status.startswith("200"):
+        if (b"content-type", b"application/json") not in response.headers:
+            if response.status_code == HTTPStatus.NOT_FOUND:
+                raise errors.InternalError(f"the executor does not implement {self._call.method}")
+            raise self._describe_lost_reply(f"HTTP status {response.status_code}")
+        message: Message = json.loads(self._body)
+        if not is_success:
             raise self._decode_error(message)
         return message
 
@@ -172,19 +172,22 @@ class _Exchange:
             raise errors.InvalidArgumentError(f"names, labels and messages must be UTF-8: {error}") from error
         if self._is_stream:
             body = _ENVELOPE_HEADER.pack(0, len(body)) + body
-        header = (
-            f"POST /snapws.v1.ExecutorService/{self._call.method} HTTP/1.0\r\n"
-            f"Content-Type: application/{'connect+json' if self._is_stream else 'json'}\r\n"
-            f"Content-Length: {len(body)}\r\nSnapws-Request-Id: {self._request_id}\r\n"
-        )
+        headers = [
+            ("Host", "executor"),
+            ("Connection", "close"),
+            ("Content-Type", "application/connect+json" if self._is_stream else "application/json"),
+            ("Content-Length", str(len(body))),
+            ("Snapws-Request-Id", self._request_id),
+        ]
         timeout = self._deadline - time.monotonic()
         if timeout <= 0:
             raise errors.UnavailableError(f"the timeout expired before {self._call.method} was sent")
         if timeout < math.inf and not self._call.is_reservation:
             # The executor's deadline comes first, so that its verdict arrives in time.
             milliseconds = int((timeout - min(timeout / 5, 1)) * 1000)
-            header += f"Connect-Timeout-Ms: {min(max(milliseconds, 1), _MAX_TIMEOUT_MILLISECONDS)}\r\n"
-        return f"{header}\r\n".encode() + body
+            headers.append(("Connect-Timeout-Ms", str(min(max(milliseconds, 1), _MAX_TIMEOUT_MILLISECONDS))))
+        request = h11.Request(method="POST", target=f"/snapws.v1.ExecutorService/{self._call.method}", headers=headers)
+        return b"".join(self._http.send(event) or b"" for event in (request, h11.Data(body), h11.EndOfMessage()))
 
     def _connect(self) -> socket.socket:
         path = address = self._settings.socket_path
@@ -216,17 +219,21 @@ class _Exchange:
                 return
             yield from self._wait(is_writing=True)
 
-    def _receive(self, *, may_end: bool = False) -> Generator[Wait, bool, bool]:
-        """Append to the buffer, and return whether the response continues."""
-        yield from self._wait()
+    def _receive_event(self) -> Generator[Wait, bool, object]:
         try:
-            data = self._connection.recv(_RECEIVE_BYTES)
-        except OSError as error:
+            while (event := self._http.next_event()) is h11.NEED_DATA:
+                yield from self._wait()
+                self._http.receive_data(self._connection.recv(_RECEIVE_BYTES))
+        except (ConnectionError, h11.RemoteProtocolError) as error:
             raise self._describe_lost_reply(str(error)) from error
-        if not data and not may_end:
-            raise self._describe_lost_reply("the connection was closed")
-        self._buffer += data
-        return bool(data)
+        return event
+
+    def _extend_body(self) -> Generator[Wait, bool, bool]:
+        """Return whether the response had more data."""
+        event = yield from self._receive_event()
+        if isinstance(event, h11.Data):
+            self._body += event.data
+        return isinstance(event, h11.Data)
 
     def _wait(self, *, is_writing: bool = False) -> Generator[Wait, bool, None]:
         report = self._settings.report_progress
@@ -244,10 +251,11 @@ class _Exchange:
                     report(Progress(phase, int(progress.get("doneBytes", 0)), int(progress.get("totalBytes", 0))))
 
     def _read_bytes(self, length: int) -> Generator[Wait, bool, bytearray]:
-        while len(self._buffer) < length:
-            yield from self._receive()
-        data = self._buffer[:length]
-        del self._buffer[:length]
+        while len(self._body) < length:
+            if not (yield from self._extend_body()):
+                raise self._describe_lost_reply("the stream has no final message")
+        data = self._body[:length]
+        del self._body[:length]
         return data
 
     def _read_stream(self) -> Generator[Wait, bool, Reservation | None]:
