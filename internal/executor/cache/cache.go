@@ -50,6 +50,7 @@ type Cache struct {
 	spaceMutex sync.Mutex
 	onRetired  atomic.Pointer[func(segmentPath string)]
 	changed    chan struct{}
+	pages      pageReserve
 
 	// mutex may be taken with a workspace's locks held, never the other way around.
 	mutex              sync.Mutex
@@ -98,6 +99,7 @@ func Open(config Config) (*Cache, error) {
 		config.SizeLimit = int64(status.Blocks) * status.Bsize / 2
 	}
 	c := &Cache{config: config, slots: make(map[id.Workspace]*slot), holders: make(map[id.Mount]holder), changed: make(chan struct{}, 1)}
+	c.pages.requested = make(chan struct{}, 1)
 	c.stateLog = recordLog{path: filepath.Clean(config.Directory) + stateSuffix, addUsage: func(byteCount int64) { c.used.Add(byteCount) }}
 	entries, err := os.ReadDir(config.Directory)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -41,6 +42,9 @@ const (
 
 // Run compacts, evicts and unloads in the background until ctx ends.
 func (c *Cache) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { c.pages.run(ctx, c.config.Directory, func() bool { return c.reserved.Load() > 0 }) })
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for wasIdle := false; ; {

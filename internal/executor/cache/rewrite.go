@@ -65,7 +65,7 @@ func (w *Workspace) compact(now time.Time) {
 	usage, tree := w.slot.usage.Load(), w.trees[w.latest]
 	w.compactedUsage = min(w.compactedUsage, usage)
 	// Without the padding, a first download of small files would look like dead chunks, and the search would stall it.
-	due := w.latest != 0 && usage > max(w.compactedUsage*5/4, tree.TotalBytes()*5/4+int64(tree.Len())*BlockSize)+minDeadBytes
+	due := w.latest != 0 && usage > max(w.compactedUsage, EstimateSize(tree))*5/4+minDeadBytes
 	w.mutex.Unlock()
 	if !due {
 		return

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/manifest"
 )
 
 const (
@@ -44,6 +45,9 @@ type laneSet struct {
 
 func getDiskCost(size int) int64 { return alignSize(size) + indexBytesPerChunk }
 
+// EstimateSize bounds the bytes of a tree's chunks in segments.
+func EstimateSize(tree manifest.Tree) int64 { return tree.TotalBytes() + int64(tree.Len())*BlockSize }
+
 // NewWriter reserves space for refs. It evicts unused workspaces if it must, and otherwise fails with no_space.
 func (w *Workspace) NewWriter(refs []chunk.Ref) (*Writer, error) {
 	var byteCount int64
@@ -53,6 +57,7 @@ func (w *Workspace) NewWriter(refs []chunk.Ref) (*Writer, error) {
 	if err := w.cache.reserve(byteCount); err != nil {
 		return nil, err
 	}
+	w.cache.pages.request(byteCount)
 	if byteCount < minBulkBytes {
 		return w.newReservedWriter(byteCount, nil), nil
 	}
