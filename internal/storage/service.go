@@ -1,11 +1,13 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/identity"
@@ -89,7 +91,18 @@ func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequ
 		}
 		defer s.manifestSlots.Release(1)
 	}
-	return s.replica.ReadState(func(view *state.View) error { return view.ReadManifest(request, stream.Send) })
+	// Encoding and encrypting a page takes about half as long as scanning it, so the two overlap.
+	var sender errgroup.Group
+	err := s.replica.ReadState(func(view *state.View) error {
+		return view.ReadManifest(request, func(page *pb.ManifestPage) error {
+			err := sender.Wait()
+			if err == nil {
+				sender.Go(func() error { return stream.Send(page) })
+			}
+			return err
+		})
+	})
+	return cmp.Or(sender.Wait(), err)
 }
 
 func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {

@@ -98,16 +98,7 @@ func readOnce[T any](ctx context.Context, c *Client, progressed <-chan struct{},
 
 // ReadManifest returns all pages of a manifest or a difference, joined.
 func (c *Client) ReadManifest(ctx context.Context, request *pb.ReadManifestRequest) (*pb.ManifestPage, error) {
-	return c.ObserveManifest(ctx, request, func([]*pb.Entry) {})
-}
-
-// ObserveManifest is ReadManifest, and passes observe the entries of each page as it arrives. Each attempt
-// of a hedged read calls it, so calls can be concurrent, repeat a page, and follow the return.
-func (c *Client) ObserveManifest(ctx context.Context, request *pb.ReadManifestRequest, observe func([]*pb.Entry)) (*pb.ManifestPage, error) {
-	pages, err := ConvertManifest(ctx, c, request, func(page *pb.ManifestPage) (*pb.ManifestPage, error) {
-		observe(page.GetEntries())
-		return page, nil
-	})
+	pages, err := ConvertManifest(ctx, c, request, func(page *pb.ManifestPage) (*pb.ManifestPage, error) { return page, nil })
 	joined := &pb.ManifestPage{}
 	for _, page := range pages {
 		joined.Entries = append(joined.Entries, page.GetEntries()...)
@@ -115,6 +106,13 @@ func (c *Client) ObserveManifest(ctx context.Context, request *pb.ReadManifestRe
 		joined.InlineChunks = append(joined.InlineChunks, page.GetInlineChunks()...)
 	}
 	return joined, err
+}
+
+// VisitManifest passes visit each page of a manifest or a difference as it arrives. Each attempt of
+// a hedged read calls it, so calls can be concurrent, repeat entries, and follow the return.
+func (c *Client) VisitManifest(ctx context.Context, request *pb.ReadManifestRequest, visit func(*pb.ManifestPage)) error {
+	_, err := ConvertManifest(ctx, c, request, func(page *pb.ManifestPage) (struct{}, error) { visit(page); return struct{}{}, nil })
+	return err
 }
 
 // ConvertManifest returns the pages of a manifest or a difference, each converted as it arrives. convert may run concurrently with itself.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/manifest"
@@ -28,18 +29,32 @@ type treeChange struct {
 
 // encode appends the step's records to data, and returns the number of changed entries.
 func (c treeChange) encode(data []byte) ([]byte, int) {
-	record := &pb.CacheManifestRecord{Generation: uint64(c.generation), ParentGeneration: uint64(c.parentGeneration)}
-	changeCount := 0
-	data = slices.Grow(data, max(0, c.tree.Len()-c.parent.Len())*typicalEntryBytes)
-	for _, entry := range manifest.Diff(c.parent, c.tree) {
-		if changeCount++; len(record.Entries) == manifestPageLength {
-			data, record.Entries = appendRecord(data, record), record.Entries[:0]
+	encodePage := func(entries []manifest.Entry, digest []byte) []byte {
+		record := &pb.CacheManifestRecord{Generation: uint64(c.generation), ParentGeneration: uint64(c.parentGeneration), Digest: digest}
+		for _, entry := range entries {
+			record.Entries = append(record.Entries, entry.ToProto())
 		}
-		record.Entries = append(record.Entries, entry.ToProto())
+		return appendRecord(nil, record)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	var pages []*[]byte
+	var entries []manifest.Entry
+	for _, entry := range manifest.Diff(c.parent, c.tree) {
+		if len(entries) == manifestPageLength {
+			page, pageEntries := new([]byte), entries
+			group.Go(func() error { *page = encodePage(pageEntries, nil); return nil })
+			pages, entries = append(pages, page), make([]manifest.Entry, 0, manifestPageLength)
+		}
+		entries = append(entries, entry)
+	}
+	_ = group.Wait() // No function fails.
+	data = slices.Grow(data, len(pages)*manifestPageLength*typicalEntryBytes)
+	for _, page := range pages {
+		data = append(data, *page...)
 	}
 	digest := c.tree.Digest()
-	record.Digest = digest[:]
-	return appendRecord(data, record), changeCount
+	return append(data, encodePage(entries, digest[:])...), len(pages)*manifestPageLength + len(entries)
 }
 
 // GetTree returns the cached manifest of a generation. The caller checks its digest.

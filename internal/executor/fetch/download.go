@@ -64,7 +64,7 @@ type download struct {
 	err         error
 
 	mutex sync.Mutex
-	// requested marks the refs that were requested from storage.
+	// requested marks the refs that were requested from storage, or found cached when their turn came.
 	requested []bool
 	readAhead readAhead
 }
@@ -104,7 +104,7 @@ func (o *operation) joinDownloads(view *View) ([]*download, error) {
 		started.start()
 	}
 	for _, d := range joined {
-		if !slices.Contains(o.early.downloads, d) {
+		if !slices.Contains(o.earlyDownloads, d) {
 			view.awaitedBytes.Add(d.totalBytes)
 		}
 	}
@@ -251,8 +251,9 @@ func (d *download) takeBatch(position int, byteCount int64) ([]chunk.Ref, int) {
 		maxBytes *= 2
 	}
 	for taken, done := int64(0), false; position < len(d.refs) && !done; position++ {
-		if ref := d.refs[position]; !d.requested[position] && !d.workspace.HasChunk(ref.Hash) {
-			d.requested[position], batch, taken = true, append(batch, ref), taken+int64(ref.Size)
+		ref, wasRequested := d.refs[position], d.requested[position]
+		if d.requested[position] = true; !wasRequested && !d.workspace.HasChunk(ref.Hash) {
+			batch, taken = append(batch, ref), taken+int64(ref.Size)
 			done = taken >= maxBytes || taken >= byteCount && ref.Size == chunk.MaxSize
 		}
 	}

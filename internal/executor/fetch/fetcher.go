@@ -21,7 +21,7 @@ import (
 
 // Storage reads manifests. *storageclient.Client implements it.
 type Storage interface {
-	ObserveManifest(ctx context.Context, request *pb.ReadManifestRequest, observe func([]*pb.Entry)) (*pb.ManifestPage, error)
+	VisitManifest(ctx context.Context, request *pb.ReadManifestRequest, visit func(*pb.ManifestPage)) error
 	GetMembership() *pb.Membership
 }
 

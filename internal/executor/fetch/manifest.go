@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -23,9 +23,6 @@ const maxInlineBytes = 256 << 10
 
 // inlineBatchBytes bounds the decoded inline chunks that wait for one write.
 const inlineBatchBytes = 1 << 20
-
-// parseBatchLength is the number of entries that one goroutine validates.
-const parseBatchLength = 2048
 
 var (
 	errDigestMismatch = errors.New("the manifest does not match its digest")
@@ -52,7 +49,9 @@ type operation struct {
 	needsChunks bool
 	// shared is set if the manifest was requested from peers. They then expect the chunks too.
 	shared *peer.Download
-	early  earlyDownloads
+	// earlyDownloads began while the manifest was arriving. The call is one waiter of each.
+	earlyDownloads    []*download
+	earlyAttemptCount int
 }
 
 func (o *operation) getCachedTree() (manifest.Tree, bool) {
@@ -69,7 +68,7 @@ func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
 		return tree, nil
 	}
 	if base, found := o.GetTree(request.CatchUpFrom); request.CatchUp != nil && (found || request.CatchUpFrom == 0) {
-		if tree, err := o.acceptPage(base, request.CatchUp); err == nil {
+		if tree, err := o.applyPage(base, request.CatchUp); err == nil && o.acceptTree(tree) == nil {
 			return tree, nil
 		}
 	}
@@ -141,17 +140,27 @@ func (o *operation) readFromStorage(ctx context.Context, baseGeneration manifest
 	if o.needsChunks && (baseGeneration != 0 || o.request.TotalBytes <= maxInlineBytes) {
 		request.MaxInlineBytes = maxInlineBytes
 	}
-	observe := func([]*pb.Entry) {}
-	if baseGeneration == 0 && o.canStartEarly() {
-		observe = o.startEarlyDownload
-		defer o.closeEarlyDownloads()
+	// Each page is applied while storage reads the next. Applying an entry twice changes nothing.
+	var mutex sync.Mutex
+	tree, isDone, startsEarly := base, false, baseGeneration == 0 && o.canStartEarly()
+	var pageErr error
+	err := o.fetcher.config.Storage.VisitManifest(ctx, request, func(page *pb.ManifestPage) {
+		countPage(page)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isDone || pageErr != nil {
+			return
+		}
+		if tree, pageErr = o.applyPage(tree, page); pageErr == nil && startsEarly {
+			o.startEarlyDownload(tree)
+		}
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	if isDone = true; cmp.Or(err, pageErr) != nil {
+		return manifest.Tree{}, fmt.Errorf("read the manifest of generation %d: %w", o.request.Generation, cmp.Or(err, pageErr))
 	}
-	page, err := o.fetcher.config.Storage.ObserveManifest(ctx, request, observe)
-	if err != nil {
-		return manifest.Tree{}, fmt.Errorf("read the manifest of generation %d: %w", o.request.Generation, err)
-	}
-	countPage(page)
-	return o.acceptPage(base, page)
+	return tree, o.acceptTree(tree)
 }
 
 func countPage(page *pb.ManifestPage) {
@@ -163,36 +172,28 @@ func countPage(page *pb.ManifestPage) {
 	storageManifestBytes.Add(float64(proto.Size(page) - inlineBytes))
 }
 
-func parseEntries(messages []*pb.Entry) ([]manifest.Entry, error) {
-	entries := make([]manifest.Entry, len(messages))
-	parseBatch := func(start int) (err error) {
-		for i := start; i < min(start+parseBatchLength, len(entries)) && err == nil; i++ {
-			entries[i], err = manifest.FromProto(messages[i])
+func parseEntries(messages []*pb.Entry) (entries []manifest.Entry, err error) {
+	entries = make([]manifest.Entry, len(messages))
+	for index, message := range messages {
+		if entries[index], err = manifest.FromProto(message); err != nil {
+			return nil, fmt.Errorf("%w: %v", errDigestMismatch, err.Error())
 		}
-		return err
-	}
-	var group errgroup.Group
-	for start := parseBatchLength; start < len(entries); start += parseBatchLength {
-		group.Go(func() error { return parseBatch(start) })
-	}
-	if err := cmp.Or(parseBatch(0), group.Wait()); err != nil {
-		return nil, fmt.Errorf("%w: %v", errDigestMismatch, err.Error())
 	}
 	return entries, nil
 }
 
-// acceptPage applies a difference from storage to base, and caches the result if it is right.
-func (o *operation) acceptPage(base manifest.Tree, page *pb.ManifestPage) (manifest.Tree, error) {
+// applyPage applies a page from storage to base. Its chunks are cached before the
+// tree is, so that a concurrent call that finds the tree does not fetch them.
+func (o *operation) applyPage(base manifest.Tree, page *pb.ManifestPage) (manifest.Tree, error) {
 	changes, err := parseEntries(page.GetEntries())
 	if err != nil {
 		return manifest.Tree{}, err
 	}
-	// The chunks come first, so that a concurrent call that finds the tree does not fetch them.
 	o.storeInlineChunks(page)
-	tree := base.Apply(changes)
-	return tree, o.acceptTree(tree)
+	return base.Apply(changes), nil
 }
 
+// acceptTree caches the requested manifest, if tree is that.
 func (o *operation) acceptTree(tree manifest.Tree) error {
 	if tree.Digest() != o.request.Digest {
 		return fmt.Errorf("%w: generation %d has %s, expected %s", errDigestMismatch, o.request.Generation, tree.Digest(), o.request.Digest)

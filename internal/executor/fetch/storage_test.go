@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,9 +23,9 @@ import (
 
 // fakeStorage holds one workspace, and counts what it sends.
 type fakeStorage struct {
-	beforeLastPage func() error
-	workspaceID    id.Workspace
-	membership     *pb.Membership
+	beforeManifestEnd func() error
+	workspaceID       id.Workspace
+	membership        *pb.Membership
 	// beforeChunk, if set, runs before each chunk is delivered, and can block or fail it.
 	beforeChunk atomic.Pointer[func(context.Context, chunk.Ref) error]
 	// down fails all manifest reads.
@@ -97,16 +98,17 @@ func (s *fakeStorage) ReadManifest(_ context.Context, request *pb.ReadManifestRe
 	return page, nil
 }
 
-// ObserveManifest reports pages of 100 entries.
-func (s *fakeStorage) ObserveManifest(ctx context.Context, request *pb.ReadManifestRequest, observe func([]*pb.Entry)) (*pb.ManifestPage, error) {
+// VisitManifest sends pages of 400 entries, each twice, as a hedged read can.
+func (s *fakeStorage) VisitManifest(ctx context.Context, request *pb.ReadManifestRequest, visit func(*pb.ManifestPage)) error {
 	page, err := s.ReadManifest(ctx, request)
-	for count := 100; count < len(page.GetEntries()); count += 100 {
-		observe(page.GetEntries()[count-100 : count])
+	for entries := range slices.Chunk(page.GetEntries(), 400) {
+		visit(&pb.ManifestPage{Entries: entries})
+		visit(&pb.ManifestPage{Entries: entries})
 	}
-	if s.beforeLastPage != nil {
-		err = s.beforeLastPage()
+	if s.beforeManifestEnd != nil {
+		return s.beforeManifestEnd()
 	}
-	return page, err
+	return err
 }
 
 // addCatchUp adds what storage sends with the result of OpenMount.

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -55,6 +56,8 @@ type View struct {
 	minIndex     uint64
 	complete     atomic.Bool
 	awaitedBytes atomic.Int64
+	// expectedBytes stands in for awaitedBytes in a lazy view whose download is planned in the background.
+	expectedBytes int64
 	// stopCompletion ends a lazy view's background download.
 	stopCompletion context.CancelFunc
 	releaseOnce    sync.Once
@@ -74,14 +77,14 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	o := &operation{workspace: w, request: request, needsChunks: true}
 	w.CheckSegments()
 	tree, err := o.resolveTree(ctx)
-	defer leaveDownloads(o.early.downloads)
+	defer leaveDownloads(o.earlyDownloads)
 	if err != nil {
 		o.shared.Close()
 		w.release()
 		return nil, err
 	}
 	view := &View{Pin: w.Pin(request.Holder, request.Generation, tree), workspace: w, minIndex: request.MinIndex, stopCompletion: func() {}}
-	for _, d := range o.early.downloads {
+	for _, d := range o.earlyDownloads {
 		view.awaitedBytes.Add(d.totalBytes)
 	}
 	// On a cold cache these steps take O(workspace), so they run while the missing chunks are listed and fetched.
@@ -163,19 +166,25 @@ func (o *operation) completeView(ctx context.Context, view *View, isComplete fun
 	return apierror.New(apierror.Unavailable, "generation %d is incomplete after %d downloads: the cache keeps losing chunks", view.Generation(), maxRoundCount)
 }
 
-// startCompletion reserves space for a lazy view, and fetches its chunks until it is complete or released.
-func (o *operation) startCompletion(view *View) error {
-	downloads, err := o.joinDownloads(view)
-	if err != nil {
+// startCompletion checks that a lazy view fits, and fetches its chunks until it is complete or released.
+func (o *operation) startCompletion(view *View) (err error) {
+	var downloads []*download
+	// Listing the chunks of a cold workspace takes O(workspace). If they clearly fit, the mount does not wait for that.
+	if tree := view.Tree(); o.GetCompleteGeneration() == 0 && tree.TotalBytes() >= minEarlyBytes && o.fetcher.cache.HasRoom(2*cache.EstimateSize(tree)) {
+		view.expectedBytes = tree.TotalBytes()
+	} else if downloads, err = o.joinDownloads(view); err != nil {
 		o.shared.Close()
 		return err
 	}
 	ctx, cancel := context.WithCancel(o.fetcher.ctx)
 	view.stopCompletion = cancel
-	view.complete.Store(len(downloads) == 0 && o.MarkComplete(view.Generation()))
+	view.complete.Store(view.expectedBytes == 0 && len(downloads) == 0 && o.MarkComplete(view.Generation()))
 	o.retain()
 	o.fetcher.startTask(func() {
 		defer o.release()
+		if view.expectedBytes > 0 {
+			downloads, _ = o.joinDownloads(view)
+		}
 		for _, d := range downloads {
 			d.getPositions() // The first read would have to build this index.
 		}
@@ -194,7 +203,7 @@ func (o *operation) startCompletion(view *View) error {
 }
 
 // AwaitedBytes returns the size of the downloads that the view has started or joined. It is 0 if the cache was warm.
-func (v *View) AwaitedBytes() int64 { return v.awaitedBytes.Load() }
+func (v *View) AwaitedBytes() int64 { return cmp.Or(v.expectedBytes, v.awaitedBytes.Load()) }
 
 // MissingBytes returns the size of the view's chunks that are not local yet.
 func (v *View) MissingBytes() int64 {
