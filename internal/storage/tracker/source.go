@@ -92,7 +92,7 @@ func (t *Tracker) listCandidates(caller *executor, workspaceID id.Workspace, own
 	var candidates []candidate
 	childCounts := make(map[string]int)
 	for e := range t.byWorkspace[workspaceID] {
-		if e == caller || e.Zone != caller.Zone || !e.isAlive(now) {
+		if e == caller || e.Zone != caller.Zone || !e.isAlive(now) || now.Sub(e.seenTime) > sourceTimeout {
 			continue
 		}
 		generation, rank := e.holdings[workspaceID].generation, uint64(0)

@@ -26,6 +26,8 @@ const (
 	// An executor announces every 5 s, and every second during a transfer.
 	executorTimeout = 16 * time.Second
 	transferTimeout = 5 * time.Second
+	// sourceTimeout withholds an executor that has missed an announcement: each dead source costs a download a peer timeout.
+	sourceTimeout = 7 * time.Second
 	// maxWorkspacesPerExecutor bounds the memory that one executor can take.
 	maxWorkspacesPerExecutor = 1 << 16
 	maxRequestBytes          = 8 << 20

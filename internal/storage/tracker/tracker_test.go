@@ -162,3 +162,13 @@ func TestStorageServesLoneTransfersWithinItsSpareBandwidth(t *testing.T) {
 	}
 	require.InDelta(t, 0.013, float64(storageCount)/transferCount, 0.002)
 }
+
+func TestHolderThatMissedAnAnnouncementIsNoSource(t *testing.T) {
+	f := newFixture(t)
+	f.hold("a-holder", 7)
+	f.now = f.now.Add(sourceTimeout)
+	require.Equal(t, "a-holder", f.start("a1", 7).GetSource().GetName())
+	f.now = f.now.Add(time.Second)
+	require.Nil(t, f.start("a1", 7).GetSource())
+	require.Contains(t, f.listHolders(), "a-holder")
+}
