@@ -68,13 +68,18 @@ func openBucket(location string) (Store, error) {
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 	}
 	if endpoint.Host != globalHost {
-		options.BaseEndpoint, options.UsePathStyle = new(endpoint.Scheme+"://"+endpoint.Host), true
+		options.BaseEndpoint, options.UsePathStyle = new(endpoint.Scheme+"://"+endpoint.Host), needsPathStyle(endpoint.Hostname())
 	}
 	keys := aws.Credentials{AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN")}
 	if keys.HasKeys() {
 		options.Credentials = aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return keys, nil })
 	}
 	return &bucket{client: s3.New(options), name: name, prefix: strings.Trim(prefix, "/"), region: os.Getenv("AWS_REGION")}, nil
+}
+
+// needsPathStyle is false for the services that prefer or require the bucket in the host name. Others rarely have the DNS records for it.
+func needsPathStyle(host string) bool {
+	return !strings.HasSuffix(host, ".amazonaws.com") && !strings.HasSuffix(host, ".aliyuncs.com")
 }
 
 // selectRegion returns the option that signs a request for the bucket's region. Without AWS_REGION it asks the service,
