@@ -70,6 +70,70 @@ HTTP client and string functions instead of the standard library's, and a second
 an `init` function, depended on the order of package initialization, and ran the command-line parser in the root daemon. A supervisor that cares
 about 10 ms can use the Go or Python client, which starts no process and is faster than either.
 
+## Removing the causes
+
+Later, on an otherwise idle 8-core VM whose host was busy. Each variant ran `snapws version` 200 times in rotation with the others. These are static builds.
+Rows of different series are not comparable: the same executable moved by up to 2 ms between them.
+
+| series 1 | median ms | minimum ms | page faults |
+| --- | --- | --- | --- |
+| empty Go program | 3.05 | 2.24 | 202 |
+| c0bf5ff | 15.08 | 11.15 | 1,271 |
+| **the AWS SDK in place of minio-go** | 12.88 | 9.32 | 1,177 |
+| **and ttlcache in place of otter**, which links `encoding/gob` | 12.72 | 8.88 | 1,166 |
+| that, with memory profiling off from an early `init` | 12.59 | 8.46 | 1,159 |
+| with 1 MB or 2 MB of the heap prefaulted | 12.81, 12.97 | 9.39, 8.74 | 1,244, 1,305 |
+| with the heap on huge pages | 12.89 | 8.57 | 876 |
+| with the data, or the code, prefaulted | 13.28, 14.67 | 9.73, 10.11 | 1,348, 1,360 |
+| with `GOMAXPROCS` 1 from an early `init` | 12.25 | 8.16 | 1,082 |
+| built with cgo, as plain `go build` does where a C compiler exists | 14.33 | 10.30 | 1,216 |
+
+| series 2 | median ms | minimum ms |
+| --- | --- | --- |
+| before | 13.16 | 10.59 |
+| both replacements | 12.49 | 10.34 |
+| **and signal handlers installed while the commands are built**, and no descriptor built during initialization | 12.03 | 9.62 |
+
+So the replacements gained 0.7 to 2.4 ms, and the rest 0.5 ms. minio-go compiled regular expressions (0.7 ms) and read the machine ID (0.2 ms).
+The SDK's S3 client initializes in 0.45 ms, and is linked without its `config` package, so it never asks a metadata service for keys. It does not
+discover a bucket's region, which `objectstore` now does with one `HeadBucket`. It was tested against SeaweedFS and mock servers, not against Amazon.
+`simples3` has no initialization, but takes no context.
+
+I expected page faults to be the lever again, and was wrong again: removing a quarter of them gained nothing. Of 1,150 faults, 620 are in the heap, 270 in the
+executable's read-only pages and 160 in the runtime's own mappings. Collapsing the executable's page cache into huge pages (`MADV_COLLAPSE`, which the executor could do for
+every later command) removed 225 and gained 0.9 ms of 12.4, but did not show in a save (23.6 against 23.1 ms). Profile-guided optimization changed nothing (12.75 against 12.81).
+The linker already drops unused methods.
+
+**What is left cannot be replaced.** Pebble imports Prometheus's client, so a lighter metrics library would remove nothing. It also imports Sentry and gogo/protobuf through
+`cockroachdb/errors`, and two cgo packages, so a plain build links libc. That costs 1 to 1.6 ms; `CGO_ENABLED=0` avoids it, and the packages are built so.
+
+| initialization, from one `GODEBUG=inittrace=1` run | ms |
+| --- | --- |
+| Prometheus's default registry, which hands the locked main thread to goroutines and back, and procfs | 1.55 |
+| the rest of Pebble and its dependencies | about 1 |
+| go-fuse | 0.67 |
+| our protobuf descriptors | 0.5 |
+| `cpuid`, for Reed-Solomon: the instruction traps to the hypervisor | 0.52 |
+
+A save of SMALL, traced across the processes (medians of 15, on an executor's first commit):
+
+| until | ms |
+| --- | --- |
+| `main` begins | 11.2 |
+| the executor has the request | 14.3 |
+| seven paths are captured | 15.5 |
+| their chunks are compressed | 16.9 |
+| the pending commit is durable | 18.3 |
+| a majority has the entry | 21.1 |
+| the executor has the result | 22.4 |
+| the process has exited | 23.7 |
+
+Compression was slow because a shared zstd encoder rotates through one state for each core, so every file met a cold one. A `sync.Pool` returns the warmest:
+26.4 to 24.9 ms in one series of 25 alternating saves, whose quartiles overlap.
+
+**The target, a tenth of Subversion's save, stays missed.** It allows 15 to 18 ms here. The start alone takes 11 to 12 ms, and the commit cannot take less than the 4 ms of a one-file commit
+plus its files. Only a client without the servers' packages, or forwarding, would come close.
+
 ## Options not taken
 
 - **A separate, thin client executable** would reach the second row of the first table, which is slower than forwarding. It gives up the single file that is

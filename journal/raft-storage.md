@@ -61,7 +61,7 @@ Net of etcd's client round trip we were faster in two runs and 13% slower in the
 System calls and futexes are a third of the profile, and no function of ours reaches 1%.
 
 Overwriting a file costs about 0.1 ms less per fsync than appending to a preallocated one (0.12 to 0.24 ms). Pebble gets
-that by itself once it recycles its log files, so nothing was done about it.
+that by itself once it recycles its log files. New files are now filled with zeros ahead of the records; see [commit-latency.md](commit-latency.md).
 
 ## 100 million rows
 

@@ -76,6 +76,8 @@ Single runs, within the machine's noise:
 
 ## Missed targets
 
+The save and the one-file commit were profiled later: see [command-startup.md](command-startup.md) and [commit-latency.md](commit-latency.md).
+
 **A save of SMALL is at the edge of its 18 ms.** The medians above are of 15 saves that follow each other closely. `BenchmarkSteps` itself, which reads the whole tree between
 steps, gave 20.2, 14.6 and 19.9 ms in one run of the final build (warm mount: 23.5, 18.3, 20.3). The difference was not profiled.
 
