@@ -78,7 +78,7 @@ func (g *SpaceGuard) allocateReserve() error {
 	if usage.AvailBytes < reserveFactor*g.getReserveSize(usage) || g.IsWaiting() {
 		return syscall.ENOSPC
 	}
-	file, err := g.FS.OpenReadWrite(g.reservePath, vfs.WriteCategoryUnspecified)
+	file, err := g.OpenReadWrite(g.reservePath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
