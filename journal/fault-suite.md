@@ -114,8 +114,46 @@ Three more runs each, at 3b198ff on a VM of the same kind, confirm it:
 | leader paused | 395, 429, 448 | 537, 572, 725 |
 | leader cut off | 424, 426, 428 | 583, 611, 642 |
 
-## An unexplained failure of the resizing test
+## The resizing test's rare failure
 
-At commit 67a8250, `go test ./test/fault -run Grows -grow-to 9` failed once, 63 s after its faults had ended and before `verify` began. The command's
-output was filtered, so the error is lost. That interval holds the removal of leftover mounts, the final mounts, the history check and `gc`, and normally takes
-seconds. Seven more runs with the same seed, made to capture the error, all passed. That does not clear it: a stall or a wrong answer is not ruled out.
+At commit 67a8250, `go test ./test/fault -run Grows -grow-to 9` failed once, 63 s after its faults had ended and before `verify` began. The error text was lost,
+and seven reruns of that seed passed. Reading every timeout of about 60 s gave several suspects, all wrong: the lazy read timeout, the pack upload's stall timeout
+taken twice, and a pending commit on an old executor disk. What worked was volume: 95 seeds on two 8-core VMs, two or three at a time, with logs kept and
+goroutine dumps after 15 s of silence. Five failed. None was a wrong answer.
+
+| runs | symptom | cause | change |
+| --- | --- | --- | --- |
+| 2 | The final `gc` failed after 19 s and after 53 s. In one, a removal had stalled for 97 s before. | A stale membership, below. | Fixed. |
+| 2 | `cluster add` never completed. | The joining node exited on a full disk, and the suite restarted nodes only after the change. | Nodes no longer exit (full-disk.md). |
+| 1 | A write to a lazy mount gave `EROFS`. | A restarted executor freezes the dead mount before it replaces it, since two overlays must not write one upper directory. | Documented. The suite accepts it only after a shutdown, and requires that the mount becomes writable again. |
+
+The first row matches the lost failure in its phase and roughly in its duration, which is all that can be compared.
+
+**The stale membership.** The state has no write-ahead log, so a killed node restarts from its last flush, which in a young cluster lists only the founders. While it replayed
+its log, it reported that membership. A client that had just started took any report as newer than its file. If the founders were removed before the client's next refresh,
+15 to 45 s later, it knew only dead addresses, for good. On a storage node that stopped collection and pack repair, and with repair any removal. An executor would also have saved the list.
+
+- A node now reports the newer of its applied configuration and the one in its identity directory, which only advances.
+- A storage node's own client takes the membership from consensus before each command.
+- The reply to a command carries the index of the last change, so a busy executor refreshes at once.
+
+`TestClientsKeepTheMembershipWhileNodesCatchUp` builds the state directly. Nine nodes are the resizing test's default again: it takes 37 to 65 s with two copies on eight cores.
+
+## Unmounts that took a minute
+
+`snapws bench --rate 150` with ten executors and five storage nodes on two cores reproduces them with the first release: 153 of 1,977 unmounts took 30 to 75 s. None was `busy`.
+Of 1,443 sampled stacks of unmounts, 1,162 waited for storage to resolve a pending commit, which I5 requires. Storage had collapsed under the load, and 3,889 runs were unsaved.
+So the cause is that collapse (overload.md), and not the usage check or the sync. At d7e5739 the same command saved every run, and none of 11,905 unmounts took more than 4.8 s. That is one run, on a VM that also ran the fault suite.
+
+## A review of loosened tests
+
+| commit | change | verdict |
+| --- | --- | --- |
+| 45e30e9 | The default fan-out test had no upper bound on what storage sent. | Restored: 3.3x and 1.1x, plus 1 MiB for each counted hedge. |
+| 45e30e9 | The cache's peak is the least of three walks. | Kept. A walk is not atomic, and can count a workspace and its replacement. |
+| 25fe9a7 | An executor could exit if its disk filled while it started. | The executor is fixed and the exception removed. |
+| 25fe9a7 | The quorum test lost `--timeout 2s`. | It now runs with and without. With it, 76 passes only if the executor's reply missed the deadline. |
+| cd7ff7b | An unmount could stay `busy` for a minute after its last user had gone. | Restored to one attempt. The package has its own mount namespace, so no other program inherits its bind mounts. |
+| cd7ff7b | The atomic capture test repeats after `busy`. | Kept. It asserts on the capture's content, and `busy` is a valid answer while files move. |
+| cdda82a | Dead lazy mounts are accepted only after a shutdown. | Stricter than before, and right. |
+| 11e6e9d | The resizing test peaked at five nodes. | Restored to nine. |

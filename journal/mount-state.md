@@ -54,14 +54,21 @@ A result that its caller never received is stored, and the next `commit` reports
   record's deletion is synced, and the backend's rename is not. A deleted record now leaves a tombstone for 10 minutes, and
   the next start discards a snapshot that has one. That costs no further fsync. A test builds this state; the power loss was not repeated.
 - **A full disk ended the process.** Pebble treats a failed log write as fatal. Checking for 32 MiB of free space before new work
-  was not enough, because runs fill the same disk at any time. The fault suite found it. Such a write now waits for space.
+  was not enough, because runs fill the same disk at any time. The fault suite found it. Such a write now waits for space (full-disk.md).
 
 ## A damaged base
 
 A run may copy bytes of a damaged cache segment into any file, so the executor cannot tell which new bytes are sound. Over
 a damaged base it refuses every commit, rebase and fork that has a chunk which the mount did not have before. Deletions, renames and
 mode changes still commit. Refusing only the files whose own base is damaged was rejected: `cp` defeats it. The copy backend
-is checked once, after it has copied, since later damage cannot reach it.
+is checked once, after it has copied, since later damage cannot reach it. A lazy mount is not checked, because it hashes every chunk that it serves.
+
+Letting an eager mount commit content that did not come from its base would need to know what the run read. The kernel serves those reads without
+the executor, and page-cache residency is no evidence, since pages are evicted. So that refusal stays.
+
+Its code was `internal`, and every such result that the fault suite kept had this cause. We tried `unavailable`, so that a fault would always give a retryable code.
+The suite then stalled: a client that resolves an unknown outcome repeats the commit while it gets exit 75, which may only mean that the executor is down.
+The code is now `base_damaged`, which is not retryable.
 
 ## An old disk
 
