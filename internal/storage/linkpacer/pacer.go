@@ -25,6 +25,9 @@ const (
 	// The rates are in bytes a second, and apply to each direction.
 	initialRate = 32 << 20
 	minRate     = 4 << 20
+	// congestedDecay bounds the reduction from one pause to the next. A pause can be due to the
+	// links of the peers, and halving each time would leave an uncongested node at minRate.
+	congestedDecay = 0.9
 	// The rate grows by slowGrowth a tick for slowGrowthPeriod after congestion, and otherwise by fastGrowth.
 	slowGrowth       = 1.025
 	fastGrowth       = 1.1
@@ -43,15 +46,16 @@ var (
 	})
 )
 
-// Pacer pauses bulk transfers while Raft's bytes are delayed, and then resumes them at half the rate.
+// Pacer pauses bulk transfers while Raft's bytes are delayed, and then resumes them at half the throughput.
 // It does nothing while no Raft stream leaves the machine.
 type Pacer struct {
 	streams         streamMonitor
 	egress, ingress direction
 	isPaused        atomic.Bool
 	wakeup          chan struct{}
-	// congestionTime is used only by Run.
-	congestionTime time.Time
+	// congestionTime and congestedThroughput are used only by Run.
+	congestionTime      time.Time
+	congestedThroughput float64
 }
 
 type direction struct {
@@ -103,7 +107,10 @@ func (p *Pacer) adjustRate(isCongested bool, elapsed time.Duration) (throughput 
 	case isCongested:
 		if p.congestionTime = time.Now(); !wasPaused {
 			congestionCount.Inc()
-			limit = max(min(limit, max(p.egress.throughput, p.ingress.throughput))/2, minRate)
+			if average := max(p.egress.throughput, p.ingress.throughput); average > minRate/2 {
+				p.congestedThroughput = max(average, congestedDecay*p.congestedThroughput)
+				limit = max(min(limit, p.congestedThroughput/2), minRate)
+			}
 		}
 	case throughput < 0.8*limit: // A rate that is not in use has not been tested.
 	case time.Since(p.congestionTime) < slowGrowthPeriod:
