@@ -18,7 +18,7 @@ The sizes are estimates from before any code existed; we did not build the tree.
 with forks that cost O(files).
 
 A row's key is `(workspace, path, ^generation)`, so one seek finds a path's version in any generation. A scan
-steps once and then seeks to the next path, so a file with 20,000 versions adds 2 reads to a full read of 2,000 files.
+steps up to three times and then seeks, so a file with 20,000 versions adds at most 8 reads to a full read of 2,000 files.
 A catch-up reads the generations' lists of changed paths, unless they add up to over a quarter of the workspace and 1,024 paths, or
 one has expired. Then it scans. A running total in each generation makes that choice O(1).
 `TestReadCostIsTheSmallerOfDifferenceAndWorkspace` asserts these counts.
