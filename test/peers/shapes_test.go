@@ -117,6 +117,8 @@ func (r *shapeRun) measureWrites() {
 	r.checkNextGeneration(1)
 	require.NoError(b, os.Rename(r.first+"/d", r.first+"/renamed"))
 	r.timeCommit("commit a rename", r.first, 0)
+	require.NoError(b, appendToFile(r.first+"/later", "line\n"))
+	r.timeCommit("commit after the rename", r.first, 1)
 }
 
 // addGenerations has 100 writers append to their own files.

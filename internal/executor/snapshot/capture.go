@@ -17,7 +17,7 @@ import (
 
 // Capture is the content of a directory at one instant. It holds hashes, and reads file data on demand.
 type Capture struct {
-	// Tree derives from the base's tree, so manifest.Diff between them is cheap.
+	// Tree derives from the previous capture's tree, and so from the base's, which makes manifest.Diff between them cheap.
 	// A path whose content equals the base's has the base's entry.
 	Tree manifest.Tree
 	// Skipped is sorted by path.

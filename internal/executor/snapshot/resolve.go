@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,11 +10,14 @@ import (
 	"github.com/quillfern/snapws/internal/manifest"
 )
 
-// resolver turns the nodes of a pass into changes against the base, by the lookup rules
-// of overlayfs. A plain directory is the special case in which nothing has an origin.
+// resolver turns the nodes of a pass into a tree, by the lookup rules of overlayfs.
+// A plain directory is the special case in which nothing has an origin.
+//
+// It edits the tree of the previous capture, and enters the base only where a directory's origin
+// has changed since. So a renamed or deleted directory costs its entries once, and not in every capture.
 type resolver struct {
 	*workers
-	base manifest.Tree
+	base, previousTree manifest.Tree
 	// saved is CaptureOptions.Saved.
 	saved *manifest.Tree
 
@@ -26,46 +30,71 @@ type resolver struct {
 // merged directory, or the data of a metacopy file. It is Absent if there is none.
 type origin = manifest.Entry
 
-func (r *resolver) resolveRoot(root *node, isUpper bool) (manifest.Tree, error) {
+// A directoryView determines the descendants of a path: the children of node, over those of lower.
+// Without a node it says nothing about them.
+type directoryView struct {
+	*node
+	lower origin
+}
+
+// emptyNode has no children, and is never modified.
+var emptyNode = &node{}
+
+func (v directoryView) isMerged() bool { return v.lower.Kind == manifest.Directory }
+
+// resolveRoot returns the tree of root. previousRoot gave previousTree, and is nil for a plain directory.
+func (r *resolver) resolveRoot(root, previousRoot *node) (manifest.Tree, error) {
 	var rootOrigin origin
-	if isUpper {
+	if previousRoot != nil {
 		rootOrigin.Kind = manifest.Directory
 	}
-	if err := r.resolveDirectory(root, "", rootOrigin); err != nil {
+	if err := r.resolveDirectory("", directoryView{root, rootOrigin}, directoryView{previousRoot, rootOrigin}); err != nil {
 		return manifest.Tree{}, err
 	}
 	slices.SortFunc(r.changes, comparePaths)
 	slices.SortFunc(r.skipped, func(a, b Skipped) int { return strings.Compare(a.Path, b.Path) })
-	tree := r.base.Apply(r.changes)
+	tree := r.previousTree.Apply(r.changes)
 	return tree, manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes())
 }
 
 func comparePaths(a, b manifest.Entry) int { return strings.Compare(a.Path, b.Path) }
 
-func (r *resolver) resolveDirectory(n *node, path string, lower origin) error {
+func (r *resolver) resolveDirectory(path string, current, previous directoryView) error {
 	prefix := manifest.GetPrefix(path)
-	err := r.forEach(len(n.children), func(index int) error {
-		return r.resolveNode(&n.children[index], prefix+n.children[index].name, lower)
-	})
-	isMerged := lower.Kind == manifest.Directory
-	if err != nil || isMerged && lower.Path == path {
-		return err // The base's other children stay where they are.
+	if err := r.forEach(len(current.children), func(index int) error {
+		return r.resolveNode(&current.children[index], prefix+current.children[index].name, current.lower, previous)
+	}); err != nil {
+		return err
 	}
-	if isMerged {
-		for entry := range r.base.Children(lower.Path) {
-			if _, name := manifest.SplitPath(entry.Path); n.findChild(name) == nil {
-				moved := entry
-				moved.Path = prefix + name
-				if err := r.setEntry(moved, &node{}, entry); err != nil {
+	// showLower puts lower, which may be Absent, at a name that has no node.
+	showLower := func(name string, lower origin) error {
+		entry := lower
+		entry.Path = prefix + name
+		return r.setEntry(entry, directoryView{emptyNode, lower}, previous)
+	}
+	if previous.node != nil && current.isMerged() == previous.isMerged() && (!current.isMerged() || current.lower.Path == previous.lower.Path) {
+		// The origin's other children are where they were.
+		for index := range previous.children {
+			if name := previous.children[index].name; current.findChild(name) == nil {
+				if err := showLower(name, r.findLower(current.lower, name)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	if current.isMerged() {
+		for entry := range r.base.Children(current.lower.Path) {
+			if _, name := manifest.SplitPath(entry.Path); current.findChild(name) == nil {
+				if err := showLower(name, entry); err != nil {
 					return err
 				}
 			}
 		}
 	}
-	for entry := range r.base.Children(path) {
-		name := entry.Path[len(prefix):]
-		if n.findChild(name) == nil && (!isMerged || !r.base.Get(manifest.JoinPath(lower.Path, name)).Exists()) {
-			if err := r.setEntry(manifest.Entry{Path: entry.Path}, nil, origin{}); err != nil {
+	for entry := range r.previousTree.Children(path) {
+		if name := entry.Path[len(prefix):]; current.findChild(name) == nil && !r.findLower(current.lower, name).Exists() {
+			if err := showLower(name, origin{}); err != nil {
 				return err
 			}
 		}
@@ -73,7 +102,7 @@ func (r *resolver) resolveDirectory(n *node, path string, lower origin) error {
 	return nil
 }
 
-func (r *resolver) resolveNode(n *node, path string, parentOrigin origin) error {
+func (r *resolver) resolveNode(n *node, path string, parentOrigin origin, previousParent directoryView) error {
 	entry := manifest.Entry{Path: path, Kind: n.kind}
 	var lower origin
 	switch n.kind {
@@ -96,32 +125,57 @@ func (r *resolver) resolveNode(n *node, path string, parentOrigin origin) error 
 			r.mutex.Unlock()
 		}
 	}
-	return r.setEntry(entry, n, lower)
+	return r.setEntry(entry, directoryView{n, lower}, previousParent)
 }
 
 func (r *resolver) findOrigin(n *node, parentOrigin origin) origin {
 	switch absolutePath, isAbsolute := strings.CutPrefix(n.redirect, "/"); {
 	case isAbsolute:
 		return r.base.Get(absolutePath)
-	case n.isOpaque || parentOrigin.Kind != manifest.Directory:
+	case n.isOpaque:
 		return origin{}
-	case n.redirect != "":
-		return r.base.Get(manifest.JoinPath(parentOrigin.Path, n.redirect))
 	default:
-		return r.base.Get(manifest.JoinPath(parentOrigin.Path, n.name))
+		return r.findLower(parentOrigin, cmp.Or(n.redirect, n.name))
 	}
 }
 
-// setEntry records what is at a path and below it. n and lower apply to a directory.
-func (r *resolver) setEntry(entry manifest.Entry, n *node, lower origin) error {
-	if before := r.base.Get(entry.Path); !before.HasSameContent(entry) || r.isRevert(before, entry) {
+func (r *resolver) findLower(parentOrigin origin, name string) origin {
+	if parentOrigin.Kind != manifest.Directory {
+		return origin{}
+	}
+	return r.base.Get(manifest.JoinPath(parentOrigin.Path, name))
+}
+
+func (r *resolver) findChildView(parent directoryView, name string) directoryView {
+	if parent.node == nil {
+		return directoryView{}
+	}
+	switch child := parent.findChild(name); {
+	case child == nil:
+		return directoryView{emptyNode, r.findLower(parent.lower, name)}
+	case child.kind == manifest.Directory:
+		return directoryView{child, r.findOrigin(child, parent.lower)}
+	default:
+		return directoryView{node: emptyNode}
+	}
+}
+
+// setEntry records what is at a path and below it. current applies to a directory.
+func (r *resolver) setEntry(entry manifest.Entry, current, previousParent directoryView) error {
+	before := r.previousTree.Get(entry.Path)
+	if !before.Equal(entry) {
+		if original := r.base.Get(entry.Path); original.HasSameContent(entry) && !r.isRevert(original, entry) {
+			entry = original
+		}
+	}
+	if !before.Equal(entry) {
 		if err := entry.Validate(); err != nil {
 			return err
 		}
 		r.mutex.Lock()
 		r.changes = append(r.changes, entry)
 		if before.Kind == manifest.Directory && entry.Kind != manifest.Directory {
-			for descendant := range r.base.Descendants(entry.Path) {
+			for descendant := range r.previousTree.Descendants(entry.Path) {
 				r.changes = append(r.changes, manifest.Entry{Path: descendant.Path})
 			}
 		}
@@ -130,7 +184,8 @@ func (r *resolver) setEntry(entry manifest.Entry, n *node, lower origin) error {
 	if entry.Kind != manifest.Directory {
 		return nil
 	}
-	return r.resolveDirectory(n, entry.Path, lower)
+	_, name := manifest.SplitPath(entry.Path)
+	return r.resolveDirectory(entry.Path, current, r.findChildView(previousParent, name))
 }
 
 // isRevert reports whether entry brings back the base's content after another one was saved.

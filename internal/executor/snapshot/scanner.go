@@ -60,9 +60,12 @@ type Scanner struct {
 	mayChangeModes bool
 	hashedBytes    atomic.Int64
 
-	// mutex guards cache and temporary mode changes.
+	// mutex guards the remaining fields and temporary mode changes.
 	mutex sync.Mutex
 	cache map[fileVersion][]chunk.Hash
+	// previousTree is the tree of the last capture, or the base's. previousRoot has its nodes, if IsUpper is set.
+	previousTree manifest.Tree
+	previousRoot *node
 }
 
 // NewScanner returns a Scanner with an empty stat cache.
@@ -74,6 +77,9 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion][]chunk.Hash{}}
 	if config.Base != nil {
 		s.baseTree, s.resolveFlags, s.mayChangeModes = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0
+	}
+	if s.previousTree = s.baseTree; s.IsUpper {
+		s.previousRoot = emptyNode
 	}
 	return s, nil
 }
@@ -151,8 +157,8 @@ func (s *Scanner) Check(ctx context.Context, options CaptureOptions, check func(
 
 func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, error) {
 	resolve := func(root *node) (*resolver, manifest.Tree, error) {
-		r := &resolver{workers: w, base: s.baseTree, saved: options.Saved}
-		tree, err := r.resolveRoot(root, s.IsUpper)
+		r := &resolver{workers: w, base: s.baseTree, previousTree: s.previousTree, saved: options.Saved}
+		tree, err := r.resolveRoot(root, s.previousRoot)
 		return r, tree, err
 	}
 	root, isHashed, err := s.walk(w, options, nil, maxUncheckedHashBytes)
@@ -178,6 +184,9 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	}
 	if err != nil {
 		return nil, err
+	}
+	if s.previousTree = tree; s.IsUpper {
+		s.previousRoot = root
 	}
 	directory, err := unix.FcntlInt(uintptr(s.Root), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {

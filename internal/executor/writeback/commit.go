@@ -242,7 +242,23 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	}}
 	response := c.newResponse(p)
 	response.Changed, response.Attempts = true, c.attemptCount+1
-	return c.send(ctx, &pb.PendingCommit{Command: command, Response: response}, p.savedPaths)
+	return c.send(ctx, &pb.PendingCommit{Command: command, Response: response}, p.savedPaths, c.buildSavedTree)
+}
+
+// buildSavedTree returns savedTree with the changes applied, as an edit of the captured tree.
+// The next capture derives from that too, so comparing the two will cost only what is new by then.
+func (c *commit) buildSavedTree() manifest.Tree {
+	var unsaved []manifest.Entry
+	remaining := c.changes
+	for before := range manifest.Diff(c.savedTree, c.capture.Tree) {
+		for len(remaining) > 0 && remaining[0].GetPath() < before.Path {
+			remaining = remaining[1:]
+		}
+		if len(remaining) == 0 || remaining[0].GetPath() != before.Path {
+			unsaved = append(unsaved, before)
+		}
+	}
+	return c.capture.Tree.Apply(unsaved)
 }
 
 func (c *commit) newResponse(p *proposal) *pb.CommitResponse {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -37,7 +38,7 @@ func (l *Ledger) ResolvePending(ctx context.Context) error {
 }
 
 // send persists and proposes a new commit, and returns its response or its refusal.
-func (l *Ledger) send(ctx context.Context, pending *pb.PendingCommit, savedPaths iter.Seq[*pb.SavedPath]) (*pb.CommitResponse, error) {
+func (l *Ledger) send(ctx context.Context, pending *pb.PendingCommit, savedPaths iter.Seq[*pb.SavedPath], buildSavedTree func() manifest.Tree) (*pb.CommitResponse, error) {
 	byteCount := 0
 	for saved := range savedPaths {
 		if len(pending.SavedPaths) == pendingPageLength {
@@ -71,6 +72,9 @@ func (l *Ledger) send(ctx context.Context, pending *pb.PendingCommit, savedPaths
 			return nil, l.newUnknownError(storeErr)
 		}
 		return nil, err
+	}
+	if result.GetError() == nil && !result.GetReplayed() {
+		l.savedTree = buildSavedTree() // finishPending then finds the saved entries in place.
 	}
 	outcome, err := l.finishPending(result, ctx.Err() == nil)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -14,9 +15,23 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/manifest"
 )
 
 const hashedCounter = "snapws_capture_hashed_bytes_total"
+
+func TestCaptureAfterARenameSharesThePreviousTree(t *testing.T) {
+	forEachVariant(t, allVariants, func(f *fixture) {
+		mount := f.mount(f.createBase("mkdir d; cd d; seq 2000 | split -l 1 -a 4"))
+		require.NoError(f, os.Rename(mount.Target+"/d", mount.Target+"/e"))
+		first := f.capture(mount)
+		require.NoError(f, os.Remove(mount.Target+"/e/xaaab"))
+		second := f.capture(mount)
+		require.Equal(f, []manifest.Entry{{Path: "e/xaaab"}}, manifest.ListChanges(first.Tree, second.Tree))
+		// A tree that was resolved anew would have its own copy of each path.
+		require.Same(f, unsafe.StringData(first.Tree.Get("e/xaaaa").Path), unsafe.StringData(second.Tree.Get("e/xaaaa").Path))
+	})
+}
 
 func TestOnlyChangedBytesAreHashed(t *testing.T) {
 	forEachVariant(t, allVariants, func(f *fixture) {

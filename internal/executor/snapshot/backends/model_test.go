@@ -158,11 +158,15 @@ func runModelRound(f *fixture, random *rand.Rand, mount testMount, baseListing t
 		}
 	}()
 	for range 2 {
-		for range 15 {
+		for step := range 15 {
 			next := newRandomOperation(random, model)
 			expectedErr, actualErr := next.apply(model), next.apply(mount.Target)
 			history = append(history, fmt.Sprintf("%s: %v", next.description, actualErr))
 			require.Equal(f, expectedErr == nil, actualErr == nil, "%s: expected error %v, got %v", next.description, expectedErr, actualErr)
+			if step%4 == 1 {
+				history = append(history, "capture")
+				f.capture(mount) // Each capture builds on the previous one.
+			}
 		}
 		if random.IntN(8) == 0 {
 			history = append(history, "restart")
