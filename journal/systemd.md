@@ -25,3 +25,11 @@ path at all, because a supervisor in a container may hand a host path to a conta
 - Mount, commit, rebase, `run --at` and bubblewrap as the supervisor's user, with shared propagation, and from a unit with `ProtectSystem=strict`.
 - Complete and lazy mounts with uncommitted changes, across a restart, a crash, a stop, a package upgrade, a reboot (also one under `/tmp`), and removal and reinstallation.
 - Removal stops the units and leaves mounts in place. A purge keeps data and identities.
+
+## Monitoring
+
+Prometheus 2.42 scraped five storage nodes and four executors under a load with conflicts, errors, peer fetches, eviction and collection.
+Each of the dashboard's 22 queries returned data, with every label that its legend names. One also returned an empty series for each executor,
+and now selects the storage job. With two storage nodes killed, `SnapwsQuorumAtRisk` and `SnapwsStorageNodeDown` became pending; with three, `SnapwsNoLeader` fired.
+
+The dashboard has not been loaded into Grafana, which neither Debian 12 nor the available conda-forge packages had. Its layout is unchecked.
