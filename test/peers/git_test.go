@@ -85,7 +85,11 @@ func (s *gitSite) fetchHead(ctx context.Context, mirror, url string) (head strin
 	if _, err := os.Stat(mirror); err != nil {
 		isCold, update = true, []string{"git", "clone", "--quiet", "--mirror", url, mirror}
 	}
-	if err = runCommands(ctx, "", update); err == nil {
+	// A concurrent push also advances the mirror's main, and the fetch then loses its compare-and-swap.
+	if err = runCommands(ctx, "", update); err != nil && strings.Contains(err.Error(), "cannot lock ref") {
+		err = runCommands(ctx, "", update)
+	}
+	if err == nil {
 		head, err = runCommand(ctx, mirror, "git", "rev-parse", "main")
 	}
 	return head, isCold, err
