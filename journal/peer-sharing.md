@@ -68,6 +68,23 @@ The time target is missed: the median of the final three runs is 1.42x. One of t
 - Small workspaces pay the same hop delays: 128 MB took 8.4 s, or 1.64x. With `--no-peer-sharing`, 118 of those 150 mounts failed as `busy`, and the last call ended after 91 s.
   One refused batch failed a download that was progressing. Such a batch is now repeated; that was not measured again at this scale.
 
+## Idle storage is faster than a peer
+
+A holder reads, hashes and compresses what it sends. For 400 MB, compression was a third of all processor time, and the mount took 840 ms against 530 to 640 from storage.
+A download of under 256 MB also had only one stream, which moved about 200 MB/s.
+
+| option | verdict |
+| --- | --- |
+| send uncompressed bytes on a fast link | An executor would receive up to 1.7 times the compressed size on the benchmark's data, and a sender cannot tell a slow link from a busy receiver without `TCP_INFO`. Not built. |
+| keep compressed frames on disk | 60% more cache, and as many more new pages in each cold mount. Not built. |
+| **up to 8 streams from a complete holder** | Kept. It cannot remove the processor time: 2 GB took 4.0 to 4.8 s, against 2.1 s from storage. |
+| **storage, while it has bandwidth to spare** | Chosen for a download of at least 32 MiB that is alone in its zone. |
+
+Each tracker charges a token bucket of 64 MiB/s for every download that it sends to storage, also those that have no peer. At 25 GB/s of cold traffic on five trackers that is 1.3%,
+which the tracker's test simulates. A crowd still forms one chain per zone. The price is cross-zone bytes for erasure-coded packs, which `--prefer-peers` avoids.
+
+When a zone lost its executors, the tracker offered them for 16 s, and each cost a download 3 s. It now withholds an executor after 7 s without an announcement. That was not measured on separate machines.
+
 ## A silent tracker
 
 A timeout of 2 s set the p99 of all runs when one storage node was paused. A short timeout alone would split a zone over two trackers whenever the machines are busy.
