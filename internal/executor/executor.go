@@ -84,6 +84,8 @@ type service struct {
 
 	// workspaceIDs only suggests which cached manifest to catch up from. Storage says what a name means.
 	workspaceIDs *lru.Cache[string, id.Workspace]
+	// deletionIndex is the log index of the last workspace deletion that this process requested.
+	deletionIndex atomic.Uint64
 
 	mounts               *mountTable
 	calls                *callTable

@@ -71,6 +71,9 @@ func (s *service) Tag(ctx context.Context, request *pb.TagRequest) (*pb.Generati
 func (s *service) Delete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
 	for delay := session.MaxCloseDelay / 8; ; delay *= 2 {
 		result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_DeleteWorkspace{DeleteWorkspace: &pb.DeleteWorkspace{Workspace: request.GetWorkspace()}}})
+		if err == nil {
+			s.deletionIndex.Store(result.GetIndex())
+		}
 		if !apierror.HasCode(err, apierror.Busy) || delay > session.MaxCloseDelay || s.session.WaitForCloses(ctx, delay) != nil {
 			return result.GetWorkspace(), err
 		}
@@ -95,10 +98,15 @@ func (s *service) Configure(ctx context.Context, request *pb.ConfigureRequest) (
 }
 
 func (s *service) getWorkspace(ctx context.Context, name string) (*pb.WorkspaceInfo, error) {
+	return s.getWorkspaceAt(ctx, name, 0)
+}
+
+// getWorkspaceAt reads from a replica that has applied minIndex. 0 makes the read linearizable.
+func (s *service) getWorkspaceAt(ctx context.Context, name string, minIndex uint64) (*pb.WorkspaceInfo, error) {
 	if err := manifest.ValidateName("workspace", name); err != nil {
 		return nil, err
 	}
-	return writeback.Read(ctx, s.writer, storageAPI.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: name})
+	return writeback.Read(ctx, s.writer, storageAPI.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: name, MinIndex: minIndex})
 }
 
 func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
@@ -171,8 +179,13 @@ func (s *service) Prefetch(ctx context.Context, request *pb.WorkspaceRequest) (*
 	return &pb.GenerationResponse{Generation: uint64(p.request.Generation)}, nil
 }
 
+// Locate precedes every run, and its answer is a hint. So a replica resolves the name without a round of the
+// quorum, unless it does not know the name. It has applied at least this executor's last deletion.
 func (s *service) Locate(ctx context.Context, request *pb.WorkspaceRequest) (*pb.LocateResponse, error) {
-	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+	workspace, err := s.getWorkspaceAt(ctx, request.GetWorkspace(), max(s.deletionIndex.Load(), 1))
+	if apierror.HasCode(err, apierror.NotFound) {
+		workspace, err = s.getWorkspace(ctx, request.GetWorkspace())
+	}
 	if err != nil {
 		return nil, err
 	}

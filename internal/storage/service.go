@@ -58,7 +58,7 @@ func answerRead[Request, Response any](ctx context.Context, r *replica, minIndex
 }
 
 func (s *service) GetWorkspace(ctx context.Context, request *pb.GetWorkspaceRequest) (*pb.WorkspaceInfo, error) {
-	return answerRead(ctx, s.replica, 0, request, (*state.View).GetWorkspace)
+	return answerRead(ctx, s.replica, request.GetMinIndex(), request, (*state.View).GetWorkspace)
 }
 
 func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {

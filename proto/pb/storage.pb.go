@@ -279,6 +279,7 @@ func (*ReleaseReservationResponse) Descriptor() ([]byte, []int) {
 type GetWorkspaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	MinIndex      uint64                 `protobuf:"varint,2,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +319,13 @@ func (x *GetWorkspaceRequest) GetWorkspace() string {
 		return x.Workspace
 	}
 	return ""
+}
+
+func (x *GetWorkspaceRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
 }
 
 type ListWorkspacesRequest struct {
@@ -1764,9 +1772,10 @@ const file_storage_proto_rawDesc = "" +
 	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\"B\n" +
 	"\x19ReleaseReservationRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\"\x1c\n" +
-	"\x1aReleaseReservationResponse\"3\n" +
+	"\x1aReleaseReservationResponse\"P\n" +
 	"\x13GetWorkspaceRequest\x12\x1c\n" +
-	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"-\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1b\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"-\n" +
 	"\x15ListWorkspacesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"f\n" +
 	"\x16ListWorkspacesResponse\x128\n" +
