@@ -28,13 +28,13 @@ Throwaway marks in each process wrote the monotonic clock to one shared mapping.
 A commit has six messages and two fsyncs in series, and etcd's has four and one. That alone gives 1.5x to 2x, before the capture and a heavier apply.
 
 My first guess was goroutine hand-offs, since `perf` counts 350 context switches for each commit. It was wrong: with `GOMAXPROCS=1`, where a hand-off wakes no thread,
-a commit takes 4.51 ms against 4.46 (4.25 with 2). The time is in waking idle virtual CPUs and in running each step with cold caches: apply takes 450 µs on a node that runs it once every 5 ms, and about 150 µs
-under load. The profile has no function of ours above 1% by itself.
+a commit takes 4.51 ms against 4.46 (4.25 with 2). The time is in waking idle virtual CPUs and in running each step with cold caches: apply takes 450 µs on a node that runs it once every 5 ms, and about 70 µs
+under load.
 
 ## What was kept
 
-Together with the client's own transport (below), these took a commit from 5.15 to 4.94 ms, beside etcd's 2.51, and did not change the rate of 150 writers (3,555 and 3,532 a second). The transport accounts for
-most of that, so **their gain in latency is within the noise**. They were kept for the work that they remove, which is measured or counted by itself here.
+Together with the client's own transport (below), these took a commit from 5.15 to 4.94 ms, beside etcd's 2.51, and did not change the rate of 150 writers (3,555 and 3,532 a second). The transport alone gained
+0.16 ms in a later series, so **their gain in latency is within the noise**. They were kept for the work that they remove, which is measured or counted by itself here.
 
 - **The commit index travels with the next append** (`replica/notice.go`). Raft announced each commit in an empty append, which each follower answered: 16 messages for an entry, now 8. The storage nodes' processor time
   for one writer's commit fell from 10.3 and 10.1 ms to 9.5 and 8.8, in a build that also had the next item. A follower may lag by one entry until the next tick, 25 ms at most. A reader that waits there asks the leader,
@@ -58,7 +58,7 @@ The order of durable steps is unchanged.
 | change | one writer, ms, before and after | why not |
 | --- | --- | --- |
 | The client writes and reads HTTP on the caller's goroutine, with its own connection pool (e22ff2f, removed by c2c42f0) | 4.58, 4.42 | It repeats `http.Transport`. With 150 writers: 3,063 and 3,070 a second. |
-| Profile-guided optimization | 5.05, 5.01 | 150 writers gain 3%, and a clean build takes 275 s of processor time in place of 68. |
+| Profile-guided optimization | 5.05, 5.01 | 150 writers gain 3%, and a clean build takes 326 s of processor time in place of 68. |
 | Followers apply once a tick, unless a reader waits | 4.75, 4.76 | 150 writers lost 7%. |
 | The daemons' code on huge pages; their heaps too | 5.16, 5.01, 4.75 | Go has no interface for it, and idle executors would grow. |
 | The request is prepared during the pending commit's fsync, and sent after it | 4.15, 4.15 | No gain. |
