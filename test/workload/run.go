@@ -16,6 +16,7 @@ import (
 const (
 	bulkPath = reservedPrefix + "bulk"
 	// bulkFileCount is more changes than one log entry holds, so the commit is staged.
+	// Twice as many are also more than one page of the executor's mount store.
 	bulkFileCount = 1100
 	// maxHistoricalAge is how many generations back old snapshots are requested.
 	maxHistoricalAge = 30
@@ -114,7 +115,7 @@ func (d *Driver) PlayBulkRun(ctx context.Context, workspace string) {
 	d.playRun(ctx, workspace, func(s *Session) bool {
 		edit := removePath(bulkPath)
 		if _, err := os.Lstat(filepath.Join(s.reference, bulkPath)); err != nil {
-			spec := tree.NewSpec(s.Random.Uint64(), bulkFileCount, chooseOne[int64](s.Random, 100_000, 2_000_000))
+			spec := tree.NewSpec(s.Random.Uint64(), chooseOne(s.Random, bulkFileCount, 2*bulkFileCount), chooseOne[int64](s.Random, 100_000, 2_000_000))
 			spec.DirectoryCount = s.Random.IntN(40) // Few directories have several blocks of entries each.
 			edit = newEdit("generate %+v", func(root string) error { return tree.Generate(filepath.Join(root, bulkPath), spec) }, spec)
 		}
