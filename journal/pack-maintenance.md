@@ -47,8 +47,8 @@ in use, and halves when a probe takes 40 ms longer than its best. Three nodes re
 | fixed limit | 127, 184, 250 | 20, 22, 26 |
 | paced by latency | 25, 28, 34 | 26, 26, 30 |
 
-Neither had an election in this setup, so it shows the shorter queue and not the cure. Repair, `gc` and executors' reads are not paced, because someone waits for them, and
-they can still fill a link's queue. Giving Raft's connections priority in the network would cover those, and was not tried.
+Neither had an election in this setup, so it shows the shorter queue and not the cure. Repair, `gc` and executors' transfers could still fill a link's queue; link-pacing.md has their limit.
+Re-encoding keeps this lower one, because it should also yield to them and to busy processors.
 
 ## Membership
 

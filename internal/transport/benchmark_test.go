@@ -32,7 +32,7 @@ func BenchmarkCommand(b *testing.B) {
 	}
 }
 
-// BenchmarkResumedConnection measures the work of both ends.
+// BenchmarkResumedConnection measures the work of both ends. Use -benchtime 200x, which stays within acceptBurst.
 func BenchmarkResumedConnection(b *testing.B) {
 	authority := createAuthority(b)
 	url := startServer(b, issueIdentity(b, authority, "s", identity.Storage))

@@ -1,5 +1,5 @@
 // Package linkpacer keeps a storage node's bulk transfers from filling the queue of its network link, behind
-// which Raft's heartbeats would miss the election timeout. See journal/overload.md.
+// which Raft's heartbeats would miss the election timeout. See journal/link-pacing.md.
 //
 // The signal is how long the peers' kernels take to acknowledge Raft's bytes. It covers both directions and
 // packet loss, needs no probe, and does not depend on either node's processors.

@@ -1,0 +1,46 @@
+# Raft on a saturated link
+
+Reads, uploads and repair shared each storage node's link with Raft, and only re-encoding was paced (pack-maintenance.md).
+
+## Reproduction
+
+Five 4-core storage VMs in three zones 3 ms apart, each capped at 200 Mbit/s both ways by a queue outside its TCP stack. Thirty executors without peer sharing each import 24 MB of random bytes at once,
+and then each read three of those workspaces. Another executor commits one small file every 50 ms through the CLI. Each cell lists the runs; the first two columns ran alternately.
+
+| | no pacing (306a89e) | paced, halving at each pause | paced, as now |
+| --- | --- | --- | --- |
+| imports: terms | 11, 13 | 0, 0 | 0 |
+| imports: slowest small commit | 6.5 s, 11.9 s (failed) | 361, 330 ms | 372 ms |
+| imports: duration | 23, 24 s | 47, 48 s | 47 s |
+| reads: terms | 10, 8 | 0, 0 | 0 |
+| reads: slowest small commit | 14.8 s, 10.8 s (both failed) | 433, 329 ms | 359 ms |
+| reads: duration | 27, 23 s | 43, 43 s | 33 s |
+
+The durations without pacing are flattered, since some of those transfers failed. Even so, **pacing costs bulk throughput on a saturated link**: the links need 17 s for either phase.
+In the last run the busiest node sent at its link's rate for the whole read phase, and twice as much as the others. The imports delivered 1.44 times their bytes, probably from hedges, at about half of the links' rate.
+We did not find out why. A follower also pauses while the leader's link is congested, because its only stream leads there.
+
+A first attempt on one machine, with network namespaces and `tc tbf`, caused no election with CUBIC or BBR: the slowest commit took 405 ms. The likely reason is that the kernel limits the bytes
+that each local socket has in a local queue, which it cannot do for a switch or a hypervisor. Pacing there changed a wiped node's repair from 10.4 and 6.7 s to 7.6 and 9.0 s. Repair was not tried under the VMs' caps.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Mark Raft's packets with a priority | It helps only where every queue honours the mark, and a cloud's rate limiter usually does not. |
+| A longer or adaptive election timeout | Commits would still wait in the queue, and failover would be slower. |
+| A configured rate | Wrong by default on most links. |
+| The latency of probe RPCs, as for re-encoding | It also rises when processors are busy, and would then throttle reads that somebody waits for. |
+| **How long Raft's bytes stay unacknowledged, from `TCP_INFO`** | The peer's kernel answers, so processors do not matter. It covers both directions and loss, and adds no traffic. |
+
+While bulk bytes flow, a node samples its Raft streams every 20 ms. When one is 45 ms late and none has been timely for 75 ms, all bodies beyond their first 64 KiB pause, which drains the queue.
+They resume at half the throughput. The rate grows only while it is in use, and starts at 32 MiB/s, because bytes in a socket's buffer cannot be recalled: after a restart a node needs about 0.7 s of demand to reach 1 GB/s.
+Nothing is paced while all Raft streams are on loopback.
+
+Two mistakes:
+
+- Pending bytes were first dated by the tick that saw them. A late acknowledgement could then pass as timely, and the simulated link of the unit test once had a queue of 390 ms. With the kernel's
+  timestamps and slower growth, the worst of 36 runs is 197 ms, at 86 to 92% utilization.
+- Halving the current rate at each pause left the leader at the minimum of 4 MiB/s, apparently because it also pauses when all followers' links are congested. The estimate now falls by at most a tenth a pause.
