@@ -8,7 +8,9 @@ readahead adds a page to the pending request if the page's sector follows the re
 the same offset of another, the second is read from the first one's segment.
 
 The run then reads other bytes, with no error, which breaks P2. An edit of that file copies them up, and the commit saves them.
-The layout is a likely one: full chunks lie at multiples of 256 KiB, and an edit puts a file's new chunks into a new segment.
+Such layouts do arise, because full chunks lie at multiples of 256 KiB, a download fills several segments at once, and an edit can put a file's
+new chunks into another. After the fix, a cold mount of a 16 MiB file and an edit of its start had one. The wrong bytes themselves were seen only
+in the test's constructed layout: three such attempts through the first version's command line read correctly.
 
 No test had found it. The suite had run on Linux 7.3 only, also for the loop-device path. The suspicion came from reading how the
 kernel uses a chunk index.
