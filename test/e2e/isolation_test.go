@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,11 +55,14 @@ func TestMountHiddenFromItsCallerIsRefused(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Config{Backend: backend, StorageCount: 1, ExecutorCount: 1})
 		cluster.Create("ws", "")
 		parent, executor := cluster.NewDirectory(), cluster.Executors[0]
-		command := exec.CommandContext(t.Context(), "sh", "-c", `mount -t tmpfs private "$1" && mkdir "$1/run" && "$0" mount ws "$1/run"; TMPDIR="$1" "$0" run ws -- true`, cluster.Binary, parent)
+		command := exec.CommandContext(t.Context(), "sh", "-c", `mount -t tmpfs private "$1" && mkdir "$1/run" && "$0" mount ws "$1/run"
+			"$0" mount ws "$1/absent"; TMPDIR="$1/absent" "$0" run ws -- true`, cluster.Binary, parent)
 		command.Env, command.SysProcAttr = append(os.Environ(), "SNAPWS_SOCKET="+executor.Socket), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 		output, err := command.CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(output), "its mount namespace has another directory there")
+		for _, path := range []string{parent + "/run", parent} {
+			require.Contains(t, string(output), "has another directory at "+strconv.Quote(path))
+		}
 		require.Contains(t, string(output), "the mount is not visible here")
 		mounts, err := executor.Client.ListMounts(t.Context())
 		require.NoError(t, err)
