@@ -126,7 +126,7 @@ Single runs through the command line, in ms, to find a cost that grows faster th
 
 Four times the files cost at most five times the time. Two rows exceed their job. A mount rescans all files that it has ever written, so one more file costs 4 µs for each of them.
 And one file in a fresh overlay mount should not depend on the directory's size. That run followed the unmount of 80,000 written files, whose deletion continues in the background; the cause was not confirmed.
-800,000 files were not timed.
+[large-inputs.md](large-inputs.md) continues this with 800,000 files and the limits.
 
 ## Against the baseline, and under load
 
@@ -140,4 +140,4 @@ Other runs of the figures in `docs/performance.md`, each on another 8-core VM: a
 which misses the target of 2x that two other runs met. A second trace at 0867dd6 gave snapws a p99 of 1,001 ms; git's half of it was not read before its machine was released.
 
 The worst gap left is the cold tail of the main number. Next to try: keep compressed frames for peers, or prefer storage when nobody else in the zone is fetching;
-and build the image during the download. After that comes memory in very large commits: renaming 800,000 files took 4.6 GB in the executor.
+and build the image during the download.
