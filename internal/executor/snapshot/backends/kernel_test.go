@@ -100,6 +100,14 @@ func TestLinkTargetsAndTimesAtTheLayoutLimits(t *testing.T) {
 	})
 }
 
+// A database that uses direct I/O opens its files for writing.
+func TestDirectIOOnAWritableBaseFile(t *testing.T) {
+	forEachVariant(t, []string{variantOverlay, variantLoop}, func(f *fixture) {
+		mount := f.mount(f.createBase("seq 10000 >file"))
+		f.runScript(mount.Target, "seq 10000 | dd of=file bs=4096 count=1 iflag=fullblock oflag=direct conv=notrunc; dd if=file bs=4096 iflag=direct >copy; seq 10000 | cmp - copy")
+	})
+}
+
 // A link in /proc leads to its target without a permission check on the target's ancestors, and
 // the executor's privileges would let a caller follow the links of every process.
 func TestImportRefusesProcLinks(t *testing.T) {
