@@ -48,6 +48,8 @@ workspace, and finding it took 7 ms of CPU per mount. Now a mount writes only it
 At a load of 50, a 3.0 ms mount divides into 1.2 ms for the delta (0.4 creating its file, 0.4 mounting it), 0.7 for the overlay, 0.4 for the private directory and 0.2 for attaching.
 Most of that is ext4 allocating about eight inodes. The aim was 2 ms, which only a mount of an unchanged generation meets (1.9 ms). Preparing directories and image files in advance could save up to 0.8 ms, and was not built.
 
+[warm-path.md](warm-path.md) has two later changes: small layers are replaced instead of stacked, and layers hold no manifests.
+
 ## Other shapes
 
 The same benchmark, medians of 300 in ms, three rounds. The load varied between 150 and 390, which explains the outliers; no quiet machine was measured.

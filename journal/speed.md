@@ -102,7 +102,7 @@ Resident size of the executor, with 80,000 files and 3 GB, in MB:
 | idle, after the commit and an unmount | 76 | 65 |
 
 These are single runs. An idle executor returns its memory, but a `sync.Pool` keeps its buffers through one collection, so it now collects twice. That does not affect the peaks.
-The 100 MB target holds only for few workspaces: the layer cache keeps its trees for ten minutes so that mounts stay warm, and another run saw 222 MB idle after 301 mounts.
+Another run saw 222 MB idle after 301 mounts, because the layer cache kept its trees; [warm-path.md](warm-path.md) has the fix.
 
 ## Other shapes
 
