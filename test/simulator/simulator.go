@@ -71,7 +71,7 @@ func (r *Runner) run(seed uint64, nodeCount int, script func(*simulation)) (err 
 	s := &simulation{
 		Runner: r, random: rand.New(rand.NewPCG(seed, uint64(nodeCount))),
 		network: network{latency: time.Millisecond}, diskLatency: time.Millisecond, applyLatency: 100 * time.Microsecond,
-		limits:               replica.Limits{MessageBytes: 4096, InflightBytes: 16384, CacheBytes: 2048, UnsyncedBytes: 16384},
+		limits:               replica.Limits{MessageBytes: 4096, InflightBytes: 16384, ApplyBytes: 16384, CacheBytes: 2048, UnsyncedBytes: 16384},
 		checkpointEntryCount: 1000,
 	}
 	defer func() {

@@ -203,7 +203,7 @@ func Open(ctx context.Context, config Config) (_ *Node, err error) {
 	n.core, err = replica.New(replica.Options{
 		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known,
-		Limits: replica.Limits{MessageBytes: 1 << 20, InflightBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20},
+		Limits: replica.Limits{MessageBytes: 1 << 20, InflightBytes: 2 << 20, ApplyBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20},
 	})
 	if err != nil {
 		return nil, err

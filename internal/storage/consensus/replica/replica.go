@@ -29,7 +29,8 @@ var (
 // Limits bounds a replica's memory.
 type Limits struct {
 	MessageBytes  uint64 // entries in one append message
-	InflightBytes uint64 // unacknowledged entries per follower, and entries being applied
+	InflightBytes uint64 // unacknowledged entries per follower; those of a whole zone share the link with heartbeats
+	ApplyBytes    uint64 // entries being applied
 	CacheBytes    int    // durable entries kept in memory
 	UnsyncedBytes int    // entries that wait for fsync
 }
@@ -132,7 +133,7 @@ func New(options Options) (*Replica, error) {
 		return nil, err
 	}
 	for next := r.applied.GetPosition().GetIndex() + 1; next <= r.log.last.GetIndex(); {
-		entries, err := r.log.Entries(next, r.log.last.GetIndex()+1, r.limits.InflightBytes)
+		entries, err := r.log.Entries(next, r.log.last.GetIndex()+1, r.limits.ApplyBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read the log at index %d: %w", next, err)
 		}
@@ -357,7 +358,7 @@ func (r *Replica) startRaft(term uint64) {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.id, Storage: raftStorage{r.log, r}, Applied: r.applied.GetPosition().GetIndex(),
 		ElectionTick: raftElectionTicks, HeartbeatTick: heartbeatTicks,
-		MaxSizePerMsg: r.limits.MessageBytes, MaxCommittedSizePerReady: r.limits.InflightBytes,
+		MaxSizePerMsg: r.limits.MessageBytes, MaxCommittedSizePerReady: r.limits.ApplyBytes,
 		MaxInflightMsgs: 1024, MaxInflightBytes: r.limits.InflightBytes,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
 		DisableProposalForwarding: true, Logger: raftLogger{r.logger},
