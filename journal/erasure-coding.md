@@ -17,7 +17,7 @@ These three were compared on paper. A pack is sealed after ten minutes. Packs un
 A coded pack uses every node, so a node that stays down has no spare to take its shard. The pack is re-encoded over the others with a smaller k,
 and again when the node returns. Growing and shrinking use the same rule, so there is one mechanism.
 
-## Measurement
+## Cold mounts on one machine
 
 `go test ./test/e2e -run xxx -bench RedundancyPolicy -benchtime 100x` runs real processes in three zones: ten workspaces of 2,000 files and 50 MB (336 MB
 compressed in all), and 100 cold mounts in each state by one executor without peers. The four configurations ran in turn, three times, and each cell lists
@@ -47,9 +47,41 @@ that hold in all three runs mean anything. Zones had no added delay or bandwidth
   k shards once gives 336 MB. Cold mounts still reconstruct range by range. The same change would remove their extra bytes when they read
   whole packs, and has not been made.
 
+## Reference traffic on separate machines
+
+11d81c7 on 4-core storage VMs and 42 executors on 14 8-core VMs, in three zones 3 ms apart, with peer sharing and 1 GB of cache each. The trace is `--workspaces 360 --mean-size 20MB --rate 50 --run-time 2s --warmup 5s --duration 60s --placement random`,
+after `snapws gc`. Over half of the runs were cold, and peers supplied half of the bytes. One node was paused after 36 s, and wiped and restarted afterwards. One run each, with about 900 and 700 cold runs in the two periods.
+
+| | 5 nodes, replicas | 5 nodes, coded | 9 nodes, replicas | 9 nodes, coded |
+| --- | --- | --- | --- | --- |
+| disk for 4.0 GB of compressed data, GB | 12.2 | 6.6 | 20.3 | 7.2 |
+| share of storage's bytes that crossed zones | 8% | 63% | 4% | 66% |
+| cold run, p50 / p99, ms | 159 / 746 | 143 / 512 | 158 / 655 | 142 / 475 |
+| the same with one node paused | 177 / 864 | 174 / 832 | 166 / 720 | 169 / 634 |
+| p99 of all runs, ms | 728 | 618 | 641 | 512 |
+| repair of a wiped node, s | 16 | 27 | 17 | 19 |
+| GB read / written for that repair | 1.7 / 1.7 | 4.2 / 1.4 | 1.9 / 1.9 | 4.2 / 0.8 |
+
+- Coding was not slower, and its cold p99 was 30% lower. We had expected the opposite. A likely reason is that a coded read draws on all nodes' links, and a replicated one on the one or two in its zone.
+- An earlier run of the first column gave 166 / 644, 181 / 938 and 19 s, so differences of 15% in a p99 mean nothing.
+- Repair took as long as its reads, at 110 to 220 MB/s.
+- The checker reported 2, 14 and 21 stale mounts in three runs, each by 100 to 172 ms between different machines. It allows their clocks 100 ms. We measured clock differences of 121 ms after the first of those runs, and of 171 ms or more in the other two.
+
+## The published cold mounts
+
+Two five-node clusters on one 8-core VM, one with `--keep-replicas`, both after `snapws gc`. Seven cold mounts from each, alternately, every one checked. `BenchmarkSteps` now prints the coded figure too.
+
+| median (range), ms | replicas | coded |
+| --- | --- | --- |
+| SMALL | 107 (78 to 144) | 123 (100 to 135) |
+| LARGE, without the first mount | 1,660 (1,601 to 1,761) | 1,722 (1,643 to 1,862) |
+| LARGE, first mount | 2,742 | 3,249 |
+
+In `BenchmarkSteps`, where the coded mounts come last, LARGE took 1,618 and 1,851 ms, and SMALL 119 and 126 ms. A healthy read of a shard is the same request as one of a replica, so we changed nothing.
+
 ## Choice
 
-Erasure coding is the default. At the target of 15,000 workspaces of 500 MB, at this data's compression and without history, there are about 5 TB of
+Erasure coding is the default: it needs a third to a half of the disk, at no cost in latency between zones 3 ms apart. At the target of 15,000 workspaces of 500 MB, at this data's compression and without history, there are about 5 TB of
 packs. Replicas put 3.0 TB on each of five nodes and 2.8 TB on each of nine; coding puts 1.7 TB and 1.0 TB (extrapolated). Only coding makes capacity grow with the
 cluster. Its cross-zone cost falls on the first reader in each zone, because the others fetch from peers.
 

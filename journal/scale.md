@@ -61,7 +61,7 @@ so the p99 of all runs is 33 s. For the other two zones:
 We expected the second build to fix it. But with three of nine trackers lost, the next one is silent too for one workspace in twelve, and each cost 2 s.
 With the third build, over the first 20 s of the loss, the p99 overhead fell from 4.9 to 1.6 s, and the share of runs over 2 s from 5.6% to 1.0%. Part of that may be the missing election.
 The rest is probably the 3 s timeout on peers in the lost zone, which we did not confirm.
-The zone's return hurts as well: its 2,000 waiting calls arrive at once, and the median mount in the other zones took about 1.6 s for 5 s. In the first run that also caused two elections. That is not fixed.
+The zone's return hurts as well: its 2,000 waiting calls arrive at once, and the median mount in the other zones took about 1.6 s for 5 s. In the first run that also caused two elections. overload.md continues this.
 
 ### Everything reconnects
 
@@ -85,4 +85,4 @@ A first round is discarded because its runs started late and overlapped: it gave
 
 No answer was wrong. **The bottleneck is the leader's CPU**, of which the tunnel and kernel took 1.2 cores. In its profile at 1,000, TLS handshakes are 40%, proposals 20% and apply only 5%, so the apply
 loop was mostly waiting for a core. HTTP/1.1 needs a connection per outstanding request, and closes it on a timeout. The accept limit keeps Raft mostly alive (two elections), but handshakes still
-displace useful work. Not tried: HTTP/2 for commands, TLS session resumption, and caching the parsed certificate, which is 7% of that profile.
+displace useful work. overload.md has the fixes.

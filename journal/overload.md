@@ -1,0 +1,79 @@
+# Degrading under overload
+
+Past its limit the cluster used to collapse (scale.md): TLS handshakes took 40% of the leader's processor time, it lost elections, and a returning zone slowed everybody.
+
+The load tests here had nine 4-core storage VMs and about 800 executors on 14 or 15 8-core VMs, in three zones 3 ms apart. Network tunnels took about 1.4 of a busy leader's 4 cores. A trace is
+`--workspaces 3000 --run-time 2s --warmup 5s --duration 25s --retry-timeout 20s`. Each figure is from one run, and the builds also differ by unrelated work.
+
+## Connections
+
+| 500-byte request over loopback, three runs | HTTP/1.1 | HTTP/2 |
+| --- | --- | --- |
+| one caller, µs | 127 to 165 | 183 to 232 |
+| 150 callers on one client, µs a request | 14 to 16 | 50 to 61 |
+
+HTTP/2 bounds the connections and survives a timeout, but it is slower. So a command uses HTTP/1.1 while few are outstanding to its address, and overflows to one HTTP/2 connection. With a fixed two on HTTP/1.1, 150 writers
+committed 2,730 to 3,080 times a second, against 2,950 to 3,440 before. The limit now grows with each quick answer and is reset by a failure, so only a server that can afford handshakes gets them. Alternately on 8 cores, six values each:
+
+| `BenchmarkWriters`, on a tree of 8,000 files | before | after |
+| --- | --- | --- |
+| one writer, commits/s | 169 to 298 | 184 to 230 |
+| 150 writers, commits/s | 3,000 to 3,680 | 3,300 to 4,130 |
+| a new cluster's first burst of 150 commits, ms | 120 to 164 | 84 to 119 |
+| its second burst, in which the pool grows, ms | 37 to 55 | 76 to 83 |
+| 150 appends to one file, ms | 458 to 738 | 585 to 805 |
+
+A server that offers no HTTP/2 is remembered for a minute, which keeps a rolling upgrade working. The shared connection ends after 3 s of unacknowledged bytes, because no request's timeout closes it.
+
+Both ends of a new connection cost 1.8 to 2.3 ms, 1.4 to 2.3 ms with the node's files parsed once, and 1.0 to 1.7 ms with session resumption as well. That is a small gain, since the key exchange remains.
+The files are still read for each connection, and a change discards the client's sessions. On resumption `crypto/tls` checks the chain again for expiry and against the current CAs, which a test confirms.
+
+## Each fix exposed the next
+
+With 50 kB workspaces. Counts are the leader's, over 30 s.
+
+| build | runs/s | accepted connections | terms | what was wrong |
+| --- | --- | --- | --- | --- |
+| released | 1,000 | 21,000, and 16,000 on its successor | 2 | Handshakes. One follower also answered 37,000 polls for the leader. |
+| HTTP/2, long polls, 64 mounts at a time | 1,000 | 3,700 | 0 | Waiting mounts filled the request budget, so commits could be refused. Their catch-up differences took 19% of the processor time. |
+| a bounded mount queue, and differences from followers while mounts wait | 1,500 | 10,500 | 15 | Every new leader received all waiting calls at once, and lost the next election. |
+| read turns, and a longer backoff on `busy` | 1,500 | 7,500 | 0 | 86,000 of 145,000 proposals were refusals. |
+| executors hold their own backlog (500 kB workspaces) | 1,500 | 2,600 | 0 | No refusal. |
+
+- **Long polls.** A call that waits asks followers who leads. They now answer when that changes, or after 2 s. In `BenchmarkFailover`, alternately and three times each, the longest interval without a commit was 72 to 124 ms before
+  and 75 to 87 ms after for a killed leader, 418 to 441 and 407 to 439 ms for a paused one, and 422 to 434 and 403 to 435 ms for one cut off.
+- **Mounts wait, commits do not.** A mount is new work, and a commit ends work that is already paid for.
+- **Read turns.** Go has no goroutine priorities, and a limit in the handler comes after TLS and HTTP have been paid for. With over 256 requests in progress, a connection from an executor yields once after each read, and only two per core may do so
+  at a time. Admission thus follows the speed of the run queue, and the rest stays in socket buffers.
+- **The backlog.** After a refusal or an attempt of 1 s, an executor sends two mounts at a time for 5 s.
+
+## Result
+
+11d81c7, 798 executors, 500 kB workspaces. No answer was wrong, no call failed as retryable, and there was no election.
+
+| offered runs/s | saved runs/s while busy | p50 | p99 | reruns per 1,000 | unsaved |
+| --- | --- | --- | --- | --- | --- |
+| 500 | 500 | 100 ms | 541 ms | 292 | 0 |
+| 750 | 600 to 710 | 1.2 s | 18 s | 1,014 | 47 of 22,324 |
+| 1,000 | 450 to 680 | 9.9 s | 50 s | 1,361 | 78 of 29,819 |
+| 1,500 | 550 to 830 | 21 s | 84 s | 1,426 | 234 of 44,585 |
+
+Throughput holds, and the excess waits. **The bottleneck is still the leader's processors**, at 1,900 to 2,300 proposals a second: system calls are a quarter of its profile, request handlers a fifth, apply an eighth and compaction a tenth.
+Reruns make it worse. The busiest workspace gets 12% of all runs and has few files, so longer latency means more conflicts and more mounts. The unsaved runs that the reports list had conflicted 50 times there, which is the benchmark's limit.
+
+With 54 executors on a machine, a backlog of thousands of mounts also made that machine unresponsive for minutes, which spoiled three early runs.
+
+## A zone's loss and return
+
+798 executors, `--rate 111 --workspaces 2000 --mean-size 2MB --run-time 10s`, and one zone cut off for 30 s. The times are those of the other two zones, as p50 / p99 in ms. Every run was saved.
+
+| | released (scale.md) | 11d81c7 | with 2 MiB in flight per follower |
+| --- | --- | --- | --- |
+| the lost zone had the leader | yes | yes | no |
+| overhead in the first 5 s of the loss | | 102 / 4,458 | 56 / 4,799 |
+| mounts in the first 5 s after the return | 1,600 / | 51 / 2,027 | 30 / 445 |
+| mounts in the next 5 s | | 80 / 1,803 | 23 / 109 |
+| elections after the return | 2 in one run | 2 | 0 |
+
+In the second column two leaders in turn went silent for over a second, just as the returning nodes began to catch up. The guess is that three windows of 16 MiB filled the leader's link: entries are not paced. The window is now 2 MiB.
+The third column does not prove it, since it is one run and its leader never changed. During the loss, cold mounts still wait up to 4.8 s, probably for peers and trackers in the lost zone.
