@@ -75,6 +75,8 @@ func TestSoak(t *testing.T) {
 		}
 	})
 	t.Run("ramp", func(t *testing.T) {
+		// A short trace scrapes every node each second, which would take about a third of the processors.
+		target.ExecutorMetricsURLs = nil
 		traffic.WorkspaceCount, target.RetryTimeout = min(*workspaceCount, 3000), 20*time.Second
 		traffic.MeanRunTime, traffic.Warmup, traffic.Duration = 5*time.Second, 10*time.Second, 20*time.Second
 		for step := 2; ; step++ {
