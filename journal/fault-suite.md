@@ -118,7 +118,7 @@ Three more runs each, at 3b198ff on a VM of the same kind, confirm it:
 
 At commit 67a8250, `go test ./test/fault -run Grows -grow-to 9` failed once, 63 s after its faults had ended and before `verify` began. The error text was lost,
 and seven reruns of that seed passed. Reading every timeout of about 60 s gave several suspects, all wrong: the lazy read timeout, the pack upload's stall timeout
-taken twice, and a pending commit on an old executor disk. What worked was volume: 95 seeds on two 8-core VMs, two or three at a time, with logs kept and
+taken twice, and a pending commit on an old executor disk. What worked was volume: 100 seeds on two 8-core VMs, two or three at a time, with logs kept and
 goroutine dumps after 15 s of silence. Five failed. None was a wrong answer.
 
 | runs | symptom | cause | change |
@@ -137,7 +137,20 @@ its log, it reported that membership. A client that had just started took any re
 - A storage node's own client takes the membership from consensus before each command.
 - The reply to a command carries the index of the last change, so a busy executor refreshes at once.
 
-`TestClientsKeepTheMembershipWhileNodesCatchUp` builds the state directly. Nine nodes are the resizing test's default again: it takes 37 to 65 s with two copies on eight cores.
+`TestClientsKeepTheMembershipWhileNodesCatchUp` builds the state directly. Nine nodes are the resizing test's default again: it takes about 60 s with two copies on eight cores, and 100 to 180 s under the race detector beside other suites.
+
+### Runs after the fixes
+
+Each run had its own seed. They ran on the same two VMs, up to six at a time, on successive builds up to 4d172fc.
+
+| test | runs | failures |
+| --- | --- | --- |
+| resizing from 3 nodes to 9 and back | 194, of which 4 had the race detector in the nodes, and 6 were on 4d172fc | none |
+| five nodes, 30 to 60 faults | 98, of which 4 had the race detector, and 2 were on 4d172fc | one, on a build that gave `unavailable` over a damaged cache (mount-state.md) |
+| `-duration 10m` at 75afed3 | 1: 177 faults of all 24 kinds, 5,239 commits | none |
+| the simulator | 3,000 schedules for each cluster size at 75afed3, and 1,500 at 4d172fc | none |
+
+Under the race detector on a crowded VM, nodes took up to 27 s to become ready after a fault. The cause was not found. In the ten-minute run the longest time was 16 s.
 
 ## Unmounts that took a minute
 

@@ -2,7 +2,7 @@
 
 Pebble cannot continue after a failed write of its log or manifest. A storage node therefore exited when something else filled its disk, and no node
 could start on a full disk. For an executor that was a deadlock: a run fills the disk, the executor restarts, and only the executor can discard that run's mount.
-The fault suite excused these exits and restarted the node. It did not do so during a membership change, which made 2 of 95 resizing runs time out.
+The fault suite excused these exits and restarted the node. It did not do so during a membership change, which made 2 of 100 resizing runs time out.
 
 | option | verdict |
 | --- | --- |
