@@ -131,7 +131,10 @@ A save of SMALL, traced across the processes (medians of 15, on an executor's fi
 Compression was slow because a shared zstd encoder rotates through one state for each core, so every file met a cold one. A `sync.Pool` returns the warmest:
 26.4 to 24.9 ms in one series of 25 alternating saves, whose quartiles overlap.
 
-**The target, a tenth of Subversion's save, stays missed.** It allows 15 to 18 ms here. The start alone takes 11 to 12 ms, and the commit cannot take less than the 4 ms of a one-file commit
+`BenchmarkSteps` on 05a08eb, alternating with c0bf5ff, gave a save of 26.8, 24.0 and 25.4 ms against 25.0, 27.8 and 23.8, so **no gain is shown there**; the static build took 22.6, 22.6 and 21.5.
+In rotation, `version` took 16.4 ms against 19.4 (static: 14.6 against 17.6; empty program: 3.7).
+
+**The target, a tenth of Subversion's save, stays missed.** It allows 14 to 18 ms here. The start alone takes 11 to 12 ms, and the commit cannot take less than the 4 ms of a one-file commit
 plus its files. Only a client without the servers' packages, or forwarding, would come close.
 
 ## Options not taken

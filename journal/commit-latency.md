@@ -73,3 +73,17 @@ the generation that it made. A merged commit cannot be rebuilt so, because stora
 
 All eight cores are busy. A commit costs about 1.0 ms in the five storage nodes, 0.75 ms in an executor and 0.15 ms in the client. Apply is 64% of a follower, and searching Pebble's memtable
 is the largest function. The interleaved series gave 0.57, 0.60, 0.64 and 0.60 of etcd's rate, and the build before these changes gave 0.57 too. The last series has concurrent commands on HTTP/2, which did not change the rate.
+
+## The benchmark itself
+
+`BenchmarkWriters` runs snapws and then etcd, minutes apart, and measures snapws's sustained rates after the rounds of 1,500 writers. Medians of three, with a plain build:
+
+| build | one writer, ms | etcd | 150 writers, a second | etcd |
+| --- | --- | --- | --- | --- |
+| 05a08eb | 6.0 | did not start | 3,193 | |
+| 05a08eb | 4.5 | 2.2 | 3,622 | 7,301 |
+| 05a08eb | 5.0 | 3.0 | 2,974 | 6,461 |
+| 9a7eff3 | 4.9 | 2.1 | 3,355 | 7,461 |
+
+**Both targets are missed here, and no gain over the earlier figures is shown.** The rate is lower against etcd than in the interleaved series, which used fresh clusters and static builds. I did not find out which difference
+causes that. In the first run an etcd member never opened its port; its output is not kept, and a port collision is the unconfirmed suspect.
