@@ -65,7 +65,7 @@ is the largest of any node (`go test ./test/retention -v -timeout 0 -run Churn -
 | 24 | 49,059 | 5,878 | 590 | 8 | 352 | 821 |
 
 Packs (436 to 948 MB after minute 8), state and log level off. Memory does not show it yet: it still rose by about 10 MB a minute. The block cache and
-the cache of pack indexes may take 576 MiB together, but we did not confirm that they are the cause. After `gc`, every node held 1.013 times its share of the live bytes.
+the cache of pack indexes may take 576 MiB together, but we did not confirm that they are the cause. A later run of 35 minutes did level off (scale.md). After `gc`, every node held 1.013 times its share of the live bytes.
 
 In the first seven minutes collection wrote 3.6 GB for 1.5 GB of commits. The one node that was alone in its zone received a copy of every
 fresh pack, about twice as much as another node.

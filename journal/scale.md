@@ -1,9 +1,9 @@
 # A thousand executors
 
 The goal: 1,000 executors, 15,000 workspaces and 111 runs a second of 140 s each, for 30 minutes on one machine; and the overhead per run on separate machines.
-**The run on one machine failed, and no run lasted 30 minutes.** Every figure is from a single run.
+The run on one machine passed at the eighth attempt. Every figure is from a single run.
 
-## One machine
+## One machine: the first four attempts
 
 A 32-core VM that other jobs loaded heavily (load average 50 to 200 before we started), five storage nodes, `GOMAXPROCS=2` for executors, workspaces of 100 kB,
 and all data in RAM: ext4 without a journal on a loop device over tmpfs, and from attempt 3 on plain tmpfs for storage.
@@ -15,8 +15,7 @@ and all data in RAM: ext4 without a journal on a loop device over tmpfs, and fro
 | 3, with priority for storage | No election, but the load average passed 2,000 after 150 s, and we stopped it. | Each unmount calls `statmount` on every newer mount of the machine. One executor caches the answers; 1,000 each repeat them, under the kernel's namespace lock. |
 | 4, with that check patched out | Steady for 270 s. Then 17,600 threads piled up, and the machine ran out of process IDs at 420 s. | Each unmount syncs the upper file system (unmount.md). An executor bounds its own syncs, but all shared one file system, which did not keep up with 111 a second. |
 
-The runs of attempts 3 and 4 were never checked. Their causes need many executors on one kernel, so we changed nothing for them. The next attempt should give
-executors separate file systems, and needs a usage check that is not linear in the machine's mounts.
+The runs of attempts 3 and 4 were never checked.
 
 The changes after attempts 1 and 2, of which the first three were only measured together:
 
@@ -26,6 +25,105 @@ The changes after attempts 1 and 2, of which the first three were only measured 
 - A status request no longer takes a database snapshot. On a node that was later overloaded, its handler averaged 0.03 ms.
 
 Batched lease renewals, follower reads, trackers sharded by workspace and jittered retries existed already.
+
+## One machine: `test/soak`
+
+The same VM, with 128 GB, while other jobs used about 3 to 8 of its cores. The nodes are static builds with default flags, on the overlay backend, in one mount namespace. The test departs from a plain cluster in four ways,
+each of which stands in for separate machines:
+
+- Each executor has its own journaled ext4, on a loop device over RAM. That removes attempt 4's shared sync, and makes an executor's fsync cheap. The five storage nodes share the VM's one disk.
+- Storage, the runs and the executors have CPU weights of 4, 2 and 1.
+- Executors have `GOMAXPROCS=2`.
+- The mount points and the imported trees are on tmpfs.
+
+A control group caps the threads at 24,000, and the test kills its nodes at 22,000.
+
+| attempt | result | cause |
+| --- | --- | --- |
+| trial, 100 executors, runs of 10 s | 30 s, p99 89 ms, no wrong answer | |
+| 5, 300 executors, runs of 60 s | Collapse after 140 s. The test killed the nodes at 22,004 threads. | Unmounts called `statmount` for each other's mounts (unmount.md). |
+| 6, devices cached in shared memory | Mounts took seconds after 220 s, and we stopped it. | Each unmount listed about 10,000 mounts under the same lock. |
+| 7, shared scans (881e8b1) | Steady, with no failed call. We stopped it unchecked after 11 minutes. | Storage still grew by about 30 MB a minute, to 1.17 GB. |
+| **8, smaller caches (74d7c3e)** | **Passed.** | |
+
+Attempt 8 played 280 s of warmup and 30 minutes. All runs were saved, with no wrong answer and no retryable error. Over the 199,773 measured runs, p50 was 33 ms and p99 109 ms, with 348 reruns per 1,000 runs,
+because a workspace has only about 20 files. 15,200 to 15,700 mounts were open. Storage used 5.3 cores, the executors 8.7 and the runs 1.0. The churn test below ran on the same machine throughout.
+
+| minute | p50, ms | p99, ms | open on the busiest | storage RSS, mean / largest, MB | executor RSS, mean / largest, MB | threads |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 42 | 124 | 1,516 | 793 / 932 | 36.8 / 48 | 10,783 |
+| 2 | 36 | 115 | 1,489 | 792 / 935 | 37.4 / 50 | 10,883 |
+| 3 | 36 | 110 | 1,488 | 796 / 951 | 37.8 / 50 | 10,969 |
+| 4 | 43 | 146 | 1,528 | 790 / 952 | 38.0 / 52 | 11,077 |
+| 5 | 36 | 99 | 1,490 | 804 / 952 | 38.4 / 52 | 11,171 |
+| 6 | 32 | 93 | 1,500 | 816 / 958 | 38.7 / 52 | 11,221 |
+| 7 | 32 | 98 | 1,515 | 810 / 976 | 38.8 / 52 | 11,268 |
+| 8 | 35 | 112 | 1,519 | 812 / 979 | 39.0 / 53 | 11,322 |
+| 9 | 35 | 124 | 1,497 | 810 / 938 | 39.1 / 56 | 11,369 |
+| 10 | 35 | 125 | 1,541 | 830 / 981 | 39.1 / 54 | 11,418 |
+| 11 | 38 | 127 | 1,571 | 832 / 992 | 39.2 / 55 | 11,453 |
+| 12 | 43 | 151 | 1,566 | 800 / 942 | 39.4 / 55 | 11,528 |
+| 13 | 41 | 146 | 1,522 | 796 / 933 | 39.6 / 56 | 11,573 |
+| 14 | 35 | 104 | 1,524 | 803 / 948 | 39.8 / 56 | 11,626 |
+| 15 | 32 | 115 | 1,474 | 817 / 944 | 39.9 / 56 | 11,656 |
+| 16 | 35 | 108 | 1,498 | 820 / 948 | 40.0 / 56 | 11,681 |
+| 17 | 31 | 108 | 1,490 | 815 / 968 | 40.0 / 56 | 11,716 |
+| 18 | 30 | 99 | 1,517 | 821 / 982 | 40.3 / 57 | 11,742 |
+| 19 | 30 | 120 | 1,493 | 835 / 993 | 40.3 / 55 | 11,772 |
+| 20 | 31 | 90 | 1,501 | 831 / 962 | 40.2 / 56 | 11,787 |
+| 21 | 34 | 86 | 1,452 | 839 / 998 | 40.5 / 56 | 11,819 |
+| 22 | 28 | 89 | 1,436 | 842 / 1,013 | 40.7 / 56 | 11,862 |
+| 23 | 25 | 78 | 1,458 | 825 / 955 | 40.8 / 56 | 11,880 |
+| 24 | 26 | 74 | 1,464 | 839 / 985 | 40.8 / 56 | 11,896 |
+| 25 | 24 | 73 | 1,436 | 837 / 1,000 | 40.9 / 58 | 11,913 |
+| 26 | 27 | 81 | 1,499 | 793 / 937 | 41.0 / 56 | 11,932 |
+| 27 | 29 | 96 | 1,500 | 826 / 987 | 41.1 / 57 | 11,942 |
+| 28 | 28 | 76 | 1,557 | 839 / 1,032 | 41.1 / 58 | 11,954 |
+| 29 | 25 | 74 | 1,590 | 859 / 1,009 | 41.2 / 58 | 11,967 |
+| 30 | 27 | 77 | 1,611 | 852 / 1,010 | 41.3 / 57 | 11,982 |
+
+Latency has no upward trend. It fell in the last ten minutes, when the other jobs left about three more cores idle.
+
+### Memory
+
+We took a heap profile of each storage node every two minutes. Without cgo, Pebble's memory is on the Go heap, so the resident set is about twice the live heap.
+
+| part of the leader's live heap | attempt 7, minutes 0 to 10 | attempt 8, minutes 4 to 35 |
+| --- | --- | --- |
+| memtables | 136 MB | 136 MB |
+| block cache | 13 to 202 MB, and rising | between 62 and 114 MB |
+| record cache | 10 to 19 MB | between 8 and 13 MB |
+| pack indexes | 1 MB | 0 to 10 MB, and rising |
+| all | 307 to 534 MB | between 394 and 442 MB |
+
+So the earlier growth was the block cache, and no leak. Its bound, which includes the state's memtables, fell from 384 to 224 MiB, and it now fills during the warmup. The record cache was halved.
+The figures for 100 million rows (apply-throughput.md, raft-storage.md) are from the larger cache.
+
+Memory is nearly level, but not flat. A line through the 30 samples rises by 1.6 MB a minute on a storage node, or 6% in all. The only part that we saw grow is the cache of pack indexes, which accounts for about half of that.
+It kept the indexes of deleted packs until it was full. An unused index now expires after 15 minutes; no long run has had that change.
+An executor's mean rose by 0.13 MB a minute, and by 0.08 in the last ten. 26 MB of it are the shared executable, and its live heap averaged 6 MB. Go keeps every thread that it has started, so their number follows each process's peak.
+
+The churn of collection.md, which had grown to 821 MB in 24 minutes, now stayed between 544 and 657 MB from minute 3 to minute 35, with a live heap of 205 to 274 MB.
+In a 14-minute run before the caches shrank it levelled off too, at about 620 MB, so their size does not explain the earlier growth, and we did not find what did.
+
+### Raising the rate on one machine
+
+4d172fc with 1,000 executors, `-rate 55.5 -run Soak/ramp`: for each rate 3,000 new workspaces, runs of 5 s, 10 s of warmup and 20 s measured. The VM was otherwise almost idle.
+
+| runs/s | p50, ms | p99, ms | cores: storage, of which the busiest node | executors | runs | idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 111 | 24 | 55 | 5.1, 1.5 | 8.2 | 1.1 | 19.7 |
+| 166 | 26 | 62 | 6.4, 2.0 | 10.1 | 1.5 | 15.4 |
+| 222 | 28 | 78 | 7.2, 2.4 | 11.2 | 1.9 | 12.2 |
+| 277 | 35 | 106 | 7.8, 2.4 | 11.9 | 2.1 | 9.8 |
+| 333 | 204 | 5,197 | 8.8, 2.8 | 17.5 | 2.8 | 1.3 |
+
+Every run was saved and right at every rate. **The bottleneck is the one kernel's mount operations, on saturated processors.** At 333 runs a second, which is about 500 mounts with the reruns, hundreds of threads waited for machine-wide locks:
+310 for the namespace lock, 175 to unregister a file system's backing device, and 130 for the directory that holds all mount points. The executors took 17.5 cores, of which about 5.5 are the cost of 1,000 processes without runs.
+Storage was not the limit: its busiest node used 2.8 cores.
+
+Two earlier ramps are not comparable, because the benchmark scraped all executors each second, which took about ten cores. The one after attempt 8 held 222 runs a second (p99 117 ms) and broke at 333, with unmounts that timed out.
+The other, on d839056 beside other jobs, broke at 222. Neither had a wrong answer or an unsaved run.
 
 ## Separate machines
 
