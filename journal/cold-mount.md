@@ -66,6 +66,25 @@ Parsing each page as it arrives needs no parallelism.
 
 The search for dead chunks started during any first download of small files, because their padding looked like garbage, and it holds the index's lock.
 
+## Result
+
+c0bf5ff and 6dd17ee alternately, three times two mounts of 2 GB in 80,000 files through the Go client, each on a restarted executor and so without a reserve, in ms:
+
+| | before | after |
+| --- | --- | --- |
+| complete | 2,980, 2,751; 2,502, 2,710; 2,799, 2,413 | 1,980, 2,369; 2,197, 2,004; 2,070, 1,949 |
+| lazy, and one file read | 355, 360; 477, 485; 510, 494 | 383, 370; 314, 300; 319, 342 |
+
+Hashing, decompression, TLS and file system calls took 7.7 s of processor in one profile of that mount, so the roofline is about 1 s and the target of 1.5 times that is missed.
+Against the 1.35 s of [speed.md](speed.md), which another machine gave, it is 1.4 to 1.8 times. About 130 ms after the last byte still run on one core.
+
+Files of 250 bytes: 80,000 take 670 to 699 ms and 800,000 take 7.2 and 7.4 s, which is 10.7 times as long. With only the frame writes, 800,000 took 11.5 s.
+400 MB take 418 to 481 ms from storage and 534 to 640 from a peer, against 683 to 1,008 and 814 to 1,045 before.
+
+The main number's p99 was 588, 330 and 761 ms against git's 8,314, 4,768 and 7,977 on three new seeds (the first at 498cbc1, the others at 6dd17ee). On a fourth, snapws took 960 and 1,445 ms, and git failed one run each time:
+a fetch lost its ref to a push, which the benchmark now repeats, and a push could not read a commit, whose cause was not found.
+Seed 1 guided the work. Its whole trace gave 1,626 ms at c0bf5ff (the disturbed trace above) and 5,777 for git, and was not repeated at the end; its burst alone took 540 to 670 ms, so it is at about 10x or just under.
+
 ## What is left
 
 - **The shared disk.** Each unmount syncs the file system, which writes out the segments of a running download. Storage's reads then took 50 to 75 ms a span instead of 15, and the log's fsync
