@@ -91,7 +91,10 @@ p99 of light runs in ms, for three seeds. The two versions alternated. The new o
 | 150 | 245, 126 (another series) | 239, 248, 151; 106, 107, 87 ten minutes earlier |
 | 200 | | 378, 1,524, 371 |
 
-The target is met. The aim of twice the rate is not: a run still costs 30 to 40 ms of processor time, about 5% less than before, and at 200 runs a second there are 190 to 350 reruns
+Half an hour later the host was busier, and the load generator's own user time was a fifth higher. At 111 runs a second commit 504da18 then gave 114, 132 and 128 ms, with 3 to 6% of the time stolen.
+To rule out a regression it alternated with the build of the table: 84 and 94 ms against 108 and 112.
+
+So the target is met on a quiet host and has no margin. The aim of twice the rate is not: a run still costs 30 to 40 ms of processor time, about 5% less than before, and at 200 runs a second there are 190 to 350 reruns
 per 1,000 runs. The next costs are the state's compactions, which write each inline chunk several times, and the thread wake-ups of each message.
 
 ## Idle memory
@@ -121,7 +124,7 @@ All three slow shapes are bound by the kernel. The rooflines come from a throwaw
 | four, with `O_TMPFILE` and `linkat` | 1.7 | 6.7 |
 
 Creating a file holds the directory's lock, and 61% of a mount's samples were threads spinning on it. Two workers now write a directory's small files. The mount is no faster:
-2.41, 2.65 and 2.46 s against 2.56, 2.37 and 2.39, which is 1.5 times the best row. `O_TMPFILE` would need a second path for the file systems that lack it, and was not built.
+2.41, 2.65 and 2.46 s against 2.56, 2.37 and 2.39, which is 1.5 times the best row. Its processor time fell from 14.6, 14.1 and 14.0 s to 4.9, 5.7 and 5.7 in another series, where `cp -a` took 4.7 s. `O_TMPFILE` would need a second path for the file systems that lack it, and was not built.
 
 400,000 files in 4,000 directories took 4.2 s, with 86% of the samples in system calls. Nothing was changed for that.
 
@@ -133,5 +136,5 @@ Creating a file holds the directory's lock, and 61% of a mount's samples were th
 | eight threads into a shared mapping | 1.7 to 1.9 | 13 |
 | eight threads with `O_DIRECT` | 2.5 to 2.6 | 4 |
 
-The backend already does the first. A mount that took 7.2 s spent 72% of its samples in the first touch of fresh pages, which this host has to back ([speed.md](speed.md)).
+The backend already does the first, in 2.6, 2.5 and 2.1 s where `cp -a` took 8.6. A mount that took 7.2 s spent 72% of its samples in the first touch of fresh pages, which this host has to back ([speed.md](speed.md)).
 The parallel variants might hide that, but lose wherever pages are cheap, so none was adopted.
