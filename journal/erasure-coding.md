@@ -66,6 +66,7 @@ after `snapws gc`. Over half of the runs were cold, and peers supplied half of t
 - An earlier run of the first column gave 166 / 644, 181 / 938 and 19 s, so differences of 15% in a p99 mean nothing.
 - Repair took as long as its reads, at 110 to 220 MB/s.
 - The checker reported 2, 14 and 21 stale mounts in three runs, each by 100 to 172 ms between different machines. It allows their clocks 100 ms. We measured clock differences of 121 ms after the first of those runs, and of 171 ms or more in the other two.
+  With corrected clocks both nine-node columns ran again without a violation. Replicas gave 160 / 647, 165 / 806, 641 and 18 s, and coding 142 / 467, 160 / 656, 518 and 22 s.
 
 ## The published cold mounts
 

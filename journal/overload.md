@@ -67,13 +67,19 @@ With 54 executors on a machine, a backlog of thousands of mounts also made that 
 
 798 executors, `--rate 111 --workspaces 2000 --mean-size 2MB --run-time 10s`, and one zone cut off for 30 s. The times are those of the other two zones, as p50 / p99 in ms. Every run was saved.
 
-| | released (scale.md) | 11d81c7 | with 2 MiB in flight per follower |
-| --- | --- | --- | --- |
-| the lost zone had the leader | yes | yes | no |
-| overhead in the first 5 s of the loss | | 102 / 4,458 | 56 / 4,799 |
-| mounts in the first 5 s after the return | 1,600 / | 51 / 2,027 | 30 / 445 |
-| mounts in the next 5 s | | 80 / 1,803 | 23 / 109 |
-| elections after the return | 2 in one run | 2 | 0 |
+| | released (scale.md) | 11d81c7 | with 2 MiB in flight per follower | the same |
+| --- | --- | --- | --- | --- |
+| the lost zone had the leader | yes | yes | yes | no |
+| overhead in the first 5 s of the loss | | 102 / 4,458 | 128 / 4,849 | 56 / 4,799 |
+| mounts in the first 5 s after the return | median 1,600 | 51 / 2,027 | 73 / 1,292 | 30 / 445 |
+| mounts in the next 5 s | | 80 / 1,803 | 29 / 271 | 23 / 109 |
+| elections after the return | 2 in one run | 2 | 0 | 0 |
 
 In the second column two leaders in turn went silent for over a second, just as the returning nodes began to catch up. The guess is that three windows of 16 MiB filled the leader's link: entries are not paced. The window is now 2 MiB.
-The third column does not prove it, since it is one run and its leader never changed. During the loss, cold mounts still wait up to 4.8 s, probably for peers and trackers in the lost zone.
+Two runs do not prove it, and in the third column a follower still lost the leader briefly. During the loss, cold mounts still wait up to 4.8 s, probably for peers and trackers in the lost zone.
+
+## Clocks
+
+The checker allows the clocks of two machines to differ by 100 ms, and reported stale mounts (P2) in five runs: 182 in the last column above, 1,738 in a run at 1,000 runs/s on that build, and the three in erasure-coding.md.
+The VMs' clocks had drifted 121 ms apart, and our first correction, from HTTP `Date` headers, was itself wrong by up to 258 ms. For the two large counts the offsets were not confirmed afterwards, and the records were not kept.
+With clocks set over UDP to within a few milliseconds, four runs had no violation: both nine-node policies, the third column, and 750 runs/s on that build (p99 24 s, 79 unsaved).
