@@ -97,7 +97,7 @@ We took a heap profile of each storage node every two minutes. Without cgo, Pebb
 | all | 307 to 534 MB | between 394 and 442 MB |
 
 So the earlier growth was the block cache, and no leak. Its bound, which includes the state's memtables, fell from 384 to 224 MiB, and it now fills during the warmup. The record cache was halved.
-The figures for 100 million rows (apply-throughput.md, raft-storage.md) are from the larger cache.
+The figures for 100 million rows (apply-throughput.md, raft-storage.md) are from the larger cache. With the smaller one and 40 million rows, in 2 GB of state, the median commit took 0.99 to 1.06 times an empty cluster's, over four rounds.
 
 Memory is nearly level, but not flat. A line through the 30 samples rises by 1.6 MB a minute on a storage node, or 6% in all. The only part that we saw grow is the cache of pack indexes, which accounts for about half of that.
 It kept the indexes of deleted packs until it was full. An unused index now expires after 15 minutes; no long run has had that change.
