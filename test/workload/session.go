@@ -345,14 +345,28 @@ func (s *Session) CheckUnmount(ctx context.Context) {
 	}
 }
 
+// checkWritable requires that the mount is writable once its executor has recovered it. A later restart must not hide a failure.
+func (s *Session) checkWritable(ctx context.Context) {
+	for ; !s.isDamaged(); time.Sleep(retryInterval) {
+		epoch := s.Executor.shutdownEpoch.Load()
+		_, statusErr := s.Executor.Client.GetStatus(ctx, s.path)
+		err := unix.Access(s.path, unix.W_OK)
+		if err == nil {
+			return
+		}
+		isRecovered := statusErr == nil && epoch%2 == 0 && s.Executor.shutdownEpoch.Load() == epoch
+		if (isRecovered || ctx.Err() != nil) && !s.isDamaged() {
+			s.History.AddViolation("mount %q on %s is not writable after a restart (recovered=%v): %w", s.path, s.Executor.Name, isRecovered, err)
+			return
+		}
+	}
+}
+
 // Close discards the mount, if there is one, and waits for an unreachable executor.
 func (s *Session) Close(ctx context.Context) {
 	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
-	for s.wasReadOnly && !s.isDamaged() && unix.Access(s.path, unix.W_OK) != nil {
-		if time.Sleep(retryInterval); ctx.Err() != nil {
-			s.History.AddViolation("stall: mount %q on %s stays read-only", s.path, s.Executor.Name)
-			break
-		}
+	if s.wasReadOnly {
+		s.checkWritable(ctx)
 	}
 	if err := RemoveMount(ctx, s.Executor.Client, s.path); errors.Is(err, client.ErrInternal) {
 		s.History.AddViolation("an internal error in the unmount of %q on %s: %w", s.path, s.Executor.Name, err)
