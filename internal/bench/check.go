@@ -129,12 +129,11 @@ func (c *checker) checkSteps(head, headDigest uint64) {
 	} else if headDigest != c.model.treeDigests[head] {
 		c.addViolation("P1: the files of the head, generation %d, differ from the model", head)
 	}
-	// firstAcknowledged[g] is the commit above generation g that was acknowledged first.
-	firstAcknowledged := make([]*step, c.model.getHead()+1)
-	for generation := c.model.getHead() - 1; generation >= 1; generation-- {
-		later, commit := firstAcknowledged[generation+1], &commits[generation-1]
-		if firstAcknowledged[generation] = later; !commit.IsUnknown && (later == nil || commit.CommitEnd < later.CommitEnd) {
-			firstAcknowledged[generation] = commit
+	var allCommits commitIndex
+	shardCommits := map[int]commitIndex{}
+	for index := range commits {
+		if commit := &commits[index]; !commit.IsUnknown {
+			allCommits, shardCommits[commit.shardIndex] = allCommits.addCommit(commit), shardCommits[commit.shardIndex].addCommit(commit)
 		}
 	}
 	for _, s := range c.steps {
@@ -142,7 +141,39 @@ func (c *checker) checkSteps(head, headDigest uint64) {
 			c.addViolation("P2: %s mounted generation %d, which no commit created", s.message, s.BaseGeneration)
 			continue
 		}
-		c.checkStep(s, firstAcknowledged[s.BaseGeneration])
+		c.checkStep(s)
+		c.checkFreshness(s, shardCommits[s.shardIndex], allCommits)
+	}
+}
+
+// commitIndex holds the commits that were acknowledged before every higher generation, in generation order.
+type commitIndex []*step
+
+// addCommit requires a higher generation than that of any earlier call.
+func (index commitIndex) addCommit(commit *step) commitIndex {
+	for len(index) > 0 && index[len(index)-1].CommitEnd >= commit.CommitEnd {
+		index = index[:len(index)-1]
+	}
+	return append(index, commit)
+}
+
+// findFirstAcknowledged returns the commit above generation that was acknowledged first, or nil.
+func (index commitIndex) findFirstAcknowledged(generation uint64) *step {
+	position, _ := slices.BinarySearchFunc(index, generation+1, func(commit *step, target uint64) int { return cmp.Compare(commit.Generation, target) })
+	if position == len(index) {
+		return nil
+	}
+	return index[position]
+}
+
+// checkFreshness reports a stale mount once, and prefers the evidence of its own shard, which needs no clock agreement.
+func (c *checker) checkFreshness(s step, shardCommits, allCommits commitIndex) {
+	const format = "P2: %s mounted generation %d, %v after generation %d was acknowledged"
+	if newer := shardCommits.findFirstAcknowledged(s.BaseGeneration); newer != nil && s.MountStart > newer.CommitEnd {
+		c.addViolation(format, s.message, s.BaseGeneration, s.MountStart-newer.CommitEnd, newer.Generation)
+	} else if newer := allCommits.findFirstAcknowledged(s.BaseGeneration); newer != nil && s.MountStart-newer.CommitEnd > maxClockSkew {
+		c.addViolation(format+"; this depends on the clocks of the machines of shards %d and %d agreeing within %v",
+			s.message, s.BaseGeneration, s.MountStart-newer.CommitEnd, newer.Generation, s.shardIndex, newer.shardIndex, maxClockSkew)
 	}
 }
 
@@ -167,14 +198,9 @@ func (c *checker) replayCommits(commits []step) bool {
 	return true
 }
 
-func (c *checker) checkStep(s step, newer *step) {
+func (c *checker) checkStep(s step) {
 	if s.ReadDigest != c.model.getReadDigest(s.plan, c.spec, s.BaseGeneration) {
 		c.addViolation("P2: the files that %s read differ from generation %d", s.message, s.BaseGeneration)
-	}
-	if newer != nil {
-		if lag := s.MountStart - newer.CommitEnd; lag > maxClockSkew || lag > 0 && s.shardIndex == newer.shardIndex {
-			c.addViolation("P2: %s mounted generation %d, %v after generation %d was acknowledged", s.message, s.BaseGeneration, lag, newer.Generation)
-		}
 	}
 	switch {
 	case s.IsConflict && (s.kind == writeAppend || c.model.findConflict(c.model.computeDelta(s.plan, c.spec, s.BaseGeneration), s.BaseGeneration) == ""):
