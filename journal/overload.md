@@ -83,3 +83,31 @@ Two runs do not prove it, and in the third column a follower still lost the lead
 The checker allows the clocks of two machines to differ by 100 ms, and reported stale mounts (P2) in five runs: 182 in the last column above, 1,738 in a run at 1,000 runs/s on that build, and the three in erasure-coding.md.
 The VMs' clocks had drifted 121 ms apart, and our first correction, from HTTP `Date` headers, was itself wrong by up to 258 ms. For the two large counts the offsets were not confirmed afterwards, and the records were not kept.
 With clocks set over UDP to within a few milliseconds, four runs had no violation: both nine-node policies, the third column, and 750 runs/s on that build (p99 24 s, 79 unsaved).
+
+### The same faults with one clock
+
+To take clocks out of the question, 60 executors (three zones by certificate) and the only load generator ran on one 8-core VM, so the checker compared all times exactly. Five 1-core storage VMs were in three zones 3 ms apart.
+The build was 4af19b8, and each trace was `--workspaces 50 --mean-size 50KB --run-time 200ms --warmup 0s --placement random`. **None of 86,613 mounts was stale, and no other answer was wrong.**
+In 33,556 of them the mounted generation had been acknowledged before the call, so a result just one generation older would have been reported.
+
+| trace | offered runs/s, for | mounts | mount p99, s | peak of waiting mounts | peak of proposals on HTTP/2 | stale |
+| --- | --- | --- | --- | --- | --- | --- |
+| overload; the backlog lasted 79 s more | 250, 20 s | 16,617 | 21 | 115 | 91 or more | 0 |
+| overload, with 6 busy loops on each storage node, which caused 4 elections | 150, 25 s | 11,128 | 20 | 51 | 129 | 0 |
+| overload, with 24 busy loops | 150, 25 s | 13,157 | 11 | 45 | 103 | 0 |
+| the leader's zone is cut off, for 39 s | 100, 70 s | 8,228 | 0.5 | 0 | 24 | 0 |
+| that zone returns, and then the next trace overlaps this one | 80, 100 s | 12,457 | 17 | 52 | 168 | 0 |
+| the leader is cut off from the other storage nodes for 32 s while executors reach both sides; then 5 leaders in turn are paused for 4 s | 100, 50 s | 18,520 | 23 | 48 | 169 | 0 |
+| 9 leaders in turn are paused for 4 s | 90, 60 s | 6,506 | 1.0 | 0 | 4 | 0 |
+| control: executors modified to mount their cached generation, if any, in 1 of 100 mounts | 100, 20 s | 2,314 | 0.1 | 0 | 0 | **10** |
+
+The peaks are from `snapws_storage_waiting_mounts` and the leader's goroutine profile, sampled every 2 s (the first row has one profile).
+
+- **Clock error alone gives such counts.** Treating every second run of the same seven records as another shard, and shifting its times, gave 0 to 40 reports a trace for 121 ms, 35 to 509 for 171 ms, and 250 to 1,210 for 258 ms.
+- **The code has no path to a stale mount that we could find.** The generation is the head at the moment that `OpenMount` is applied from the log, and a commit is acknowledged only after its own entry was applied.
+  Each call draws a new mount ID, so a repeated attempt can only return a pin made during that call. The queue and the throttle delay the proposal, and the cached generation only selects the difference.
+  A mount with a request ID that is repeated returns the first call's mount, by design; the traces use none.
+- **The checker had a gap.** It compared a mount only with the newer commit that was acknowledged first, and skipped the exact comparison if that commit came from another shard. It now also compares within the mount's own shard,
+  and a report between shards says that it depends on two clocks.
+- **Limits.** The two large counts cannot be checked again, so clocks remain an inference for them. The leader's queue never filled, so it refused nothing for admission, and no executor was cut off together with its zone.
+  The executors' machine was saturated too, with a load average of up to 3,800. In the overloaded traces 31 runs gave up after 50 executions, and in the two that overlapped, 98 unmounts failed; those that the reports list had exceeded their 60 s.
