@@ -76,3 +76,67 @@ reply the CLI had missed; without `--request-id`, that repeat may give the right
 The same harness at commit 6305b94, with a new seed, while the whole test suite ran on the same machine: 240 s, 64 faults of 19 kinds, 12,521 calls and
 2,641 mounts compared in full, with no violation. Four commits ended in `internal`, and their causes were not kept. The interface check passed on the
 overlay backend (1,429 checks), on the copy backend (1,432) and as a non-root user (1,428).
+
+## Second check: the changes since the first version
+
+Another model, which also wrote none of the product's code, extended the harness. It had read the code that builds captures, exports and mount scans, to aim the workload.
+
+A second workload adds eight clients that each own a workspace, so the expected content of every generation is exact. Every node has its own ext4 file system, and packs are erasure coded after 3 s.
+Its 18 kinds of fault add full disks on the leader, a minority, a majority or an executor, and kills of the executor or the leader 20 to 400 ms into a commit of more than 2,048 changes.
+Any `internal` error or unasked exit is a violation.
+
+| subject | check |
+| --- | --- |
+| captures that build on the previous one | Up to 25 rounds per mount of directory renames, their reversals, deletions, reverts and moves into and out of excluded names. Each `status`, `diff`, rebase and later mount equals the model. In 40% of the mounts `status` also runs during the edits. |
+| current reads | Right after each commit, two of `log`, `list` and `diff` on any executor show it. |
+| `fork`, `commit --to-fork`, `restore`, `export` | The result equals the model. A fork's source is deleted, sometimes collected, and the fork is mounted cold on one or three executors at once, also above 32 MiB and lazily. |
+| exit 75, 76 | Each attempt after a 75 has a new key, so one that is applied shows as an extra generation or workspace. Twelve creations at a time go through one executor, which makes it use HTTP/2. |
+| `busy` (no faults) | 192 sandboxes per backend, eight at a time on two executors: bind mounts of the root or a subdirectory, in this or another namespace, and working directories. Each blocks `unmount`, and its late write is kept. |
+| layers, damage, leases (no random faults) | Mounts stay exact while 40 commits replace their layers. Over a damaged cache a lazy mount commits the right bytes, and a complete overlay is refused. `commit --to-fork` works after the lease expired and the source was emptied or deleted, and collected. |
+
+### Results at f887c96
+
+Each run had new seeds and its own 8-core VM, on Linux 7.3.
+
+| workload | seed | duration | faults | calls | mounts compared | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| first | 8101 | 420 s | 123 | 22,629 | 4,796 | 0 |
+| first | 8102 | 420 s | 134 | 23,235 | 5,058 | 0 |
+| second | 8103 | 420 s | 100 | 70,849 | 4,861 | 0 |
+| second | 8104 | 420 s | 100 | 71,084 | 4,767 | 0 |
+
+The owners made 6,293 commits, 146 of them above 2,048 changes (28 resolved after exit 76), 1,618 rebases, 877 commits to a fork, 617 forks, 395 restores, 1,825 exports and 647 cold mounts
+of the large workspaces. Only 5 lazy commits followed damage to the cache. The interface check passed on overlay (2,108 checks), on copy (2,111) and as a non-root user (1,913).
+
+Eight earlier runs, at 504da18 and 4d172fc, had 542 faults and 250,964 calls in 2,090 s. Three of them failed: two with the findings below, and one because the harness did not know `base_damaged`.
+
+| deliberate bug | report, in one run of at most 30 s of faults |
+| --- | --- |
+| a capture ignores that a directory's origin changed | a wrong `status`, `diff` and rebase |
+| the mount scan ignores a second mount | 192 of 192 sandboxes lost their mount |
+| `export` writes a repeated chunk only once | wrong bytes |
+| reads skip the quorum round | 8 stale results, of `log`, `list` and `diff` |
+
+Not covered: partitions, power loss, clock steps, membership changes, upgrades, backup, link pacing, the limits on size, and kernels that need loop devices. The second workload never empties an executor's disk during the faults.
+A black box does not show which download path or kind of read a cold mount used.
+
+### Findings
+
+None loses data, and the code behind each is unchanged since the first version. The manual now states them, and the harness accepts exactly these cases.
+
+1. **An interrupted `fork` of a large workspace pins its source until the 15-minute stage timeout,** also after its repeat has succeeded, so `delete` is `busy` that long.
+   The repeat is another request with its own stage, and no session holds the first. Not fixed: releasing it changes apply, and old and new nodes would diverge during an upgrade.
+2. **`diff` lists a file whose modification time alone differs,** unlike `status`.
+3. **A commit that succeeds just after its `--timeout` is reported twice.** The next `commit` gives the same generation with `changed: true`, because the executor cannot know that the first reply arrived.
+
+### Review of changed tests
+
+| change | verdict |
+| --- | --- |
+| `EROFS` is accepted from a lazy mount around a restart. | Too loose: a mount that stayed read-only passed if a later restart repaired it. It must now be writable once its executor answers for it. |
+| `ENOSPC` on a write waits, where it stopped the node. | Right for the new behavior, and failed fsyncs and `EIO` still stop it. The replacement filled only a follower's disk, so a leader's case was added. |
+| The read cost bounds grow from 2 and 4 extra reads to 8 and 12. | Right. They are still constants, with 20,000 versions of a path. |
+| A client has 32 spans in flight, not 64. | Stricter, and it follows the product's limit. |
+| The fan-out bound allows 1 MiB per hedge. | Stricter: the default run had no upper bound, 1 MiB is the largest range read, and `-targets` allows nothing. |
+| The quorum test accepts 76 with `--timeout`. | Right. The call is additional, needs "no reply from executor", and must leave no mount. |
+| The others: no excused exits, no `internal`, nine nodes, larger commits, more edits. | Stricter. The benchmarks in `test/peers` were read only in part. |
