@@ -122,7 +122,7 @@ A black box does not show which download path or kind of read a cold mount used.
 
 ### Findings
 
-None loses data, and the code behind each is unchanged since the first version. The manual now states them, and the harness accepts exactly these cases.
+None loses data. Judging by its code, the first version behaves the same. The manual now states them, and the harness accepts exactly these cases.
 
 1. **An interrupted `fork` of a large workspace pins its source until the 15-minute stage timeout,** also after its repeat has succeeded, so `delete` is `busy` that long.
    The repeat is another request with its own stage, and no session holds the first. Not fixed: releasing it changes apply, and old and new nodes would diverge during an upgrade.
