@@ -77,3 +77,17 @@ The median is at most 1.05 times the small cluster's. The state fitted in the pa
 
 A follower was then wiped while one writer kept committing. It was ready after 110 s. The 3,493 commits in between took 7.1 ms at the
 median and 61 ms at worst, and the cluster then survived the loss of its leader.
+
+### Again, with the smaller caches
+
+The same test on 4af19b8, built without cgo, on another otherwise idle 8-core VM. One run.
+
+| round | median, 100,000 rows | median, 100 million | p99, 100,000 rows | p99, 100 million |
+| --- | --- | --- | --- | --- |
+| 1 | 4.52 ms | 4.42 ms | 45.9 ms | 11.1 ms |
+| 2 | 4.43 ms | 4.55 ms | 6.5 ms | 6.1 ms |
+| 3 | 5.28 ms | 5.31 ms | 7.3 ms | 7.7 ms |
+| 4 | 4.34 ms | 4.51 ms | 6.6 ms | 6.7 ms |
+
+The median is at most 1.04 times the small cluster's, against 1.05 before. The state took 5.0 GB, and the process 357 MB after the forks. The wiped follower was ready after 87 s, against 110,
+and the 4,844 commits in between took 4.5 ms at the median and 22 ms at worst. The VMs differ, so the shorter times need not come from the build. Loopback is not paced, so this says nothing about a catch-up under link pacing.

@@ -97,7 +97,7 @@ We took a heap profile of each storage node every two minutes. Without cgo, Pebb
 | all | 307 to 534 MB | between 394 and 442 MB |
 
 So the earlier growth was the block cache, and no leak. Its bound, which includes the state's memtables, fell from 384 to 224 MiB, and it now fills during the warmup. The record cache was halved.
-The figures for 100 million rows (apply-throughput.md, raft-storage.md) are from the larger cache. With the smaller one and 40 million rows, in 2 GB of state, the median commit took 0.99 to 1.06 times an empty cluster's, over four rounds.
+The figures for 100 million rows in raft-storage.md are from the larger cache; apply-throughput.md has both sizes. With the smaller one and 40 million rows, in 2 GB of state, the median commit took 0.99 to 1.06 times an empty cluster's, over four rounds.
 
 Memory is nearly level, but not flat. A line through the 30 samples rises by 1.6 MB a minute on a storage node, or 6% in all. The only part that we saw grow is the cache of pack indexes, which accounts for about half of that.
 It kept the indexes of deleted packs until it was full. An unused index now expires after 15 minutes; no long run has had that change.
@@ -171,6 +171,19 @@ The zone's return hurts as well: its 2,000 waiting calls arrive at once, and the
 
 With links of 100 MB/s, 3, 5 and 9 storage nodes delivered 223, 355 and 565 MB/s. Executors received 9 to 11% more bytes than the data has, probably from hedges.
 A first round is discarded because its runs started late and overlapped: it gave 144, 299 and 548.
+
+We repeated it after link pacing (link-pacing.md), with the unpaced release as a control, in the order of the columns. The six clusters shared nine 4-core VMs, and one was read at a time, by 40 executors on 15 VMs of 8 cores.
+
+| storage nodes | 4af19b8, MB/s | c0bf5ff, MB/s | 4af19b8, second workspace, MB/s |
+| --- | --- | --- | --- |
+| 3 | 193 | 226 | 170 |
+| 5 | 308 | 326 | 258 |
+| 9 | 514 | 502 | 481 |
+| bytes received beyond the data | 3 to 4% | 12 to 18% | 2 to 10% |
+| Raft terms that began during the reads, with 3, 5 and 9 nodes | 0, 0, 0 | 12, 1, 0 | 0, 0, 0 |
+
+**The paced build reads 15 to 25% slower than the control with three nodes, and 6 to 21% slower with five.** With nine the difference is within the spread. We did not find out why its second round was slower.
+The unpaced reads also caused elections in the idle clusters on the same links, paced ones included: a node can pace only its own traffic.
 
 ### Raising the rate
 
