@@ -139,7 +139,7 @@ func (s *service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffRe
 	if err != nil {
 		return nil, err
 	}
-	read := &pb.ReadManifestRequest{WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration()}
+	read := &pb.ReadManifestRequest{WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration(), IgnoresTimes: true}
 	pages, err := storageclient.ConvertManifest(ctx, s.storage, read, func(page *pb.ManifestPage) (changes []*pb.PathChange, err error) {
 		if len(page.GetExisted()) != len(page.GetEntries()) {
 			return nil, errors.New("storage sent a difference whose lists have different lengths")

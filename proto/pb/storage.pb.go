@@ -558,8 +558,10 @@ type ReadManifestRequest struct {
 	ToGeneration   uint64                 `protobuf:"varint,4,opt,name=to_generation,json=toGeneration,proto3" json:"to_generation,omitempty"`
 	// Also send the entries' inline chunks, up to this many bytes in all.
 	MaxInlineBytes int64 `protobuf:"varint,5,opt,name=max_inline_bytes,json=maxInlineBytes,proto3" json:"max_inline_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Omit the entries that differ only in their modification time.
+	IgnoresTimes  bool `protobuf:"varint,6,opt,name=ignores_times,json=ignoresTimes,proto3" json:"ignores_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadManifestRequest) Reset() {
@@ -625,6 +627,13 @@ func (x *ReadManifestRequest) GetMaxInlineBytes() int64 {
 		return x.MaxInlineBytes
 	}
 	return 0
+}
+
+func (x *ReadManifestRequest) GetIgnoresTimes() bool {
+	if x != nil {
+		return x.IgnoresTimes
+	}
+	return false
 }
 
 type ManifestPage struct {
@@ -1790,13 +1799,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\"w\n" +
 	"\x0fReadLogResponse\x12;\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x19.snapws.v1.GenerationInfoR\vgenerations\x12'\n" +
-	"\x0fnext_generation\x18\x02 \x01(\x04R\x0enextGeneration\"\xcd\x01\n" +
+	"\x0fnext_generation\x18\x02 \x01(\x04R\x0enextGeneration\"\xf2\x01\n" +
 	"\x13ReadManifestRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12'\n" +
 	"\x0ffrom_generation\x18\x03 \x01(\x04R\x0efromGeneration\x12#\n" +
 	"\rto_generation\x18\x04 \x01(\x04R\ftoGeneration\x12(\n" +
-	"\x10max_inline_bytes\x18\x05 \x01(\x03R\x0emaxInlineBytes\"\x91\x01\n" +
+	"\x10max_inline_bytes\x18\x05 \x01(\x03R\x0emaxInlineBytes\x12#\n" +
+	"\rignores_times\x18\x06 \x01(\bR\fignoresTimes\"\x91\x01\n" +
 	"\fManifestPage\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\aentries\x12\x18\n" +
 	"\aexisted\x18\x02 \x03(\bR\aexisted\x12;\n" +

@@ -122,7 +122,7 @@ func (v *View) readManifest(request *pb.ReadManifestRequest, maxChangeCount *int
 	if err != nil {
 		return err
 	}
-	differences, err := v.planDifference(workspace, from, to, maxChangeCount)
+	differences, err := v.planDifference(workspace, from, to, request.IgnoresTimes, maxChangeCount)
 	if err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func (v *View) readManifest(request *pb.ReadManifestRequest, maxChangeCount *int
 }
 
 // planDifference returns the entries of to that differ from those of from, each with whether its path exists in from.
-func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.GenerationRecord, maxChangeCount *int64) (iter.Seq2[*pb.Entry, bool], error) {
+func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.GenerationRecord, ignoresTimes bool, maxChangeCount *int64) (iter.Seq2[*pb.Entry, bool], error) {
 	older, newer := from, to
 	if from.GetInfo().GetGeneration() > to.Info.Generation {
 		older, newer = to, from
@@ -187,7 +187,8 @@ func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.Genera
 			if older == to {
 				before, after = after, before
 			}
-			isEqual := before.getKind() == after.getKind() && (after.getKind() == manifest.Absent || proto.Equal(before.Entry, after.Entry))
+			isEqual := before.getKind() == after.getKind() && (after.getKind() == manifest.Absent || proto.Equal(before.Entry, after.Entry) ||
+				ignoresTimes && before.parseEntry(path).HasSameContent(after.parseEntry(path)))
 			if !isEqual && !yield(after.getEntry(path), before.getKind() != manifest.Absent) {
 				return
 			}
