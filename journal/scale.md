@@ -127,9 +127,23 @@ The other, on d839056 beside other jobs, broke at 222. Neither had a wrong answe
 
 ## Separate machines
 
-4-core AMD EPYC VMs in three zones 3 ms apart, whose network tunnels used the same cores. docs/sizing.md has the commands and the main tables.
-The runs with 10 and 100 executors used 314ab21, before the changes above, and the one with 800 used ef8ffce or a build minutes older, while earlier packs were due for re-encoding.
+4-core AMD EPYC VMs in three zones 3 ms apart, whose network tunnels used the same cores. docs/sizing.md has the commands and the current tables.
+The first runs with 10 and 100 executors used 314ab21, before the changes above, and the one with 800 used ef8ffce or a build minutes older, while earlier packs were due for re-encoding.
 With several executors on a machine a run also calls `locate`, which probably explains why 10 were fastest. Only one run in nine or ten was cold.
+
+### 10, 100 and 800 executors again
+
+4af19b8 without cgo, after link pacing, HTTP/2 commands and the smaller caches. One cluster of nine storage nodes served the three sizes in turn, each with new executors and workspaces, before any pack was due for re-encoding.
+The executors now ran on 8-core VMs (10, 15 and 15 of them, against 10, 20 and 40 of 4 cores), so the gain cannot be attributed to the build. Overhead per run in ms, first runs; repeat:
+
+| executors | p50 | p99 | p99, light and warm | p99, light and cold |
+| --- | --- | --- | --- | --- |
+| 10 | 37; 26 | 161; 142 | 101; 75 | 334; 366 |
+| 100 | 63; 36 | 189; 138 | 139; 92 | 396; 314 |
+| 800 | 47; 38 | 167; 139 | 122; 97 | 293; 200 |
+
+There was no wrong answer, unsaved run, retryable error or election. Before each size we set every executor machine's clock to a storage node's, by timing the change of the `Date` header on its metrics port.
+Measured the same way just before and after the traffic, no offset exceeded 4 ms, with an uncertainty of up to 4 ms.
 
 ### The full trace, for 13 minutes
 
