@@ -148,7 +148,8 @@ Each run had its own seed. They ran on the same two VMs, up to six at a time, on
 | resizing from 3 nodes to 9 and back | 194, of which 4 had the race detector in the nodes, and 6 were on 4d172fc | none |
 | five nodes, 30 to 60 faults | 98, of which 4 had the race detector, and 2 were on 4d172fc | one, on a build that gave `unavailable` over a damaged cache (mount-state.md) |
 | `-duration 10m` at 75afed3 | 1: 177 faults of all 24 kinds, 5,239 commits | none |
-| the simulator | 3,000 schedules for each cluster size at 75afed3, and 1,500 at 4d172fc | none |
+| the simulator | 3,000 schedules for each cluster size at 75afed3, 1,500 at 4d172fc, and 100,000 at d551400 on a 32-core VM | none |
+| `-mutants` and the simulator's `-mutations`, at f887c96 | 4 and 14 deliberate bugs | none went unnoticed |
 
 Under the race detector on a crowded VM, nodes took up to 27 s to become ready after a fault. The cause was not found. In the ten-minute run the longest time was 16 s.
 

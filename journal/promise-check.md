@@ -122,12 +122,17 @@ A black box does not show which download path or kind of read a cold mount used.
 
 ### Findings
 
-None loses data. Judging by its code, the first version behaves the same. The manual now states them, and the harness accepts exactly these cases.
+None loses data. Judging by its code, the first version behaves the same. The manual states the first and the third, and the harness accepts exactly those cases.
 
 1. **An interrupted `fork` of a large workspace pins its source until the 15-minute stage timeout,** also after its repeat has succeeded, so `delete` is `busy` that long.
    The repeat is another request with its own stage, and no session holds the first. Not fixed: releasing it changes apply, and old and new nodes would diverge during an upgrade.
-2. **`diff` lists a file whose modification time alone differs,** unlike `status`.
+2. **`diff` lists a file whose modification time alone differs,** unlike `status`. That was first only documented, and then fixed by d551400, since a time alone is no change.
 3. **A commit that succeeds just after its `--timeout` is reported twice.** The next `commit` gives the same generation with `changed: true`, because the executor cannot know that the first reply arrived.
+
+### Repeat at d551400
+
+The same harness ran again after the fix of `diff`, for 360 s on each of four VMs, twice with each workload (seeds 9100, 9101, 9105 and 9108): 390 faults, 126,324 calls and no violation.
+The three interface checks passed on all four. The author of the fix started these runs, and changed one expectation of the harness: the `diff` of a restore no longer includes times.
 
 ### Review of changed tests
 

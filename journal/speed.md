@@ -139,5 +139,23 @@ Other runs of the figures in `docs/performance.md`, each on another 8-core VM: a
 830 ms against 6,937 (ef204b8); 150 sustained writers, 4,477 a second against etcd's 8,355; and another workspace's p99 in a storm, 85 ms against 23 idle (7ba5918),
 which misses the target of 2x that two other runs met. A second trace at 0867dd6 gave snapws a p99 of 1,001 ms; git's half of it was not read before its machine was released.
 
-The worst gap left is the cold tail of the main number. Next to try: keep compressed frames for peers, or prefer storage when nobody else in the zone is fetching;
-and build the image during the download.
+The worst gap then was the cold tail of the main number, which [cold-mount.md](cold-mount.md) continues.
+
+## The baseline again
+
+`baseline` and 504da18, both without cgo, alternately on an otherwise idle 32-core VM, with seeds that no change was tuned on. p50 / p99 per run, in ms:
+
+| workload | `baseline` | 504da18 |
+| --- | --- | --- |
+| warm: `bench --seed 71 --rate 111 --duration 20s`, 2,221 runs | 19 / 68, 17 / 69, 16 / 51 | 15 / 44, 15 / 41, 15 / 41 |
+| half cold: `bench --seed 72 --rate 2 --duration 40s --warmup 0s --workspaces 20 --mean-size 100MB --placement random`, 74 runs, so the p99 is the maximum | 68 / 448, 47 / 226, 46 / 213 | 49 / 153, 38 / 147, 46 / 141 |
+| processor seconds of both, measured by the host | 337, 300, 285 | 267, 257, 271 |
+
+This time the ranges of the p99 do not overlap: it is 40% lower on the warm workload and 35% lower on the other, by the medians.
+
+## Ratios depend on the host
+
+The table of steps used to mix figures of several runs. It now has three whole runs of 4394b01, in which five ratios that single runs had met are missed at least once.
+A warm LARGE mount took 21 ms on a quiet host (229x git, at 0ed6d75), and 24, 30 and 33 ms in these runs, while git stayed between 3.5 and 4.7 s. We did not profile the slower runs;
+our guess is that a step of a process start and a few wake-ups suffers more from a busy host than one of seconds. Subversion's LARGE steps did not finish in the one run that included it, apart from the import.
+Three more traces of the main number ran on a machine that turned out to have other load and a nearly full disk, and were discarded unread.
