@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"syscall"
 	"time"
 
 	"github.com/quillfern/snapws/proto/pb"
@@ -163,6 +164,7 @@ type CommitResult struct {
 
 // Commit saves the changes of the mount at directory as a new generation. After any error the mount keeps them.
 func (c *Client) Commit(ctx context.Context, directory string, options CommitOptions) (CommitResult, error) {
+	waitForForks()
 	path, err := encodeDirectory(directory)
 	if err != nil {
 		return CommitResult{}, err
@@ -228,4 +230,11 @@ func (c *Client) Unmount(ctx context.Context, directory string, options UnmountO
 	}
 	_, err = mutate(ctx, c, c.service.Unmount, &pb.UnmountRequest{Directory: path, Discard: options.Discard})
 	return err
+}
+
+// waitForForks returns once the children that this process is starting have called exec. Until then each has a copy
+// of every descriptor that was open at its fork, so a file that the caller has closed would still be open for writing.
+func waitForForks() {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 }

@@ -45,3 +45,9 @@ The larger tree is deeper, so the same edits copy up more directories.
 - The model test disagreed about one modification time: overlayfs sets it when it copies up the data of a renamed file. Plain overlayfs does the same, so it is a stated limit.
 - In 60 seeds per backend, one rebase failed with `EINTR`. Parallel writers contended for a directory's copy-up lock, which any signal interrupts, and Go's scheduler sends signals.
   A directory is now copied up before its children are written.
+
+## A closed file that was open for writing
+
+`TestRerunsOfACounterTakeTurns` failed once under the race detector, in four runs of the whole suite that day: a commit was `busy` for 210 ms on a file that the test had closed.
+Parallel tests in that process were starting their clusters. A child has its parent's descriptors from its fork until its exec, so the likely cause is a child that was slow to get there.
+That was not reproduced. A Go supervisor that writes files and starts processes has the same race, so `Commit` now waits for `syscall.ForkLock`, which Go holds during that interval. The test is unchanged.
