@@ -25,8 +25,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/requestbody"
-	"github.com/quillfern/snapws/internal/socketpath"
+	"github.com/quillfern/snapws/internal/platform/requestbody"
+	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -184,11 +184,15 @@ func call[Request proto.Message, Response any](ctx context.Context, c *Client, l
 	return response, nil
 }
 
-func query[Request proto.Message, Response any](ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func query[Request proto.Message, Response any](
+	ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
 	return call(ctx, c, ErrUnavailable, method, request)
 }
 
-func mutate[Request proto.Message, Response any](ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func mutate[Request proto.Message, Response any](
+	ctx context.Context, c *Client, method func(context.Context, Request) (Response, error), request Request,
+) (Response, error) {
 	return call(ctx, c, ErrOutcomeUnknown, method, request)
 }
 

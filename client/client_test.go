@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/socketpath"
+	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -163,10 +163,11 @@ func TestRunKeepsExactlyTheNewestUnsavedWork(t *testing.T) {
 		// keptExecution counts from 1. 0 means that no mount remains.
 		expectedExecutions, keptExecution int
 	}{
-		"saved":                  {expectedExecutions: 1},
-		"saved by the rerun":     {commitErrors: []error{conflict}, expectedExecutions: 2},
-		"retries exhausted":      {commitErrors: []error{conflict, conflict}, expectedCode: ErrConflict, expectedExecutions: 2, keptExecution: 2},
-		"rerun cannot mount":     {mountErrors: []error{nil, unavailable}, commitErrors: []error{conflict}, expectedCode: ErrUnavailable, expectedExecutions: 1, keptExecution: 1},
+		"saved":              {expectedExecutions: 1},
+		"saved by the rerun": {commitErrors: []error{conflict}, expectedExecutions: 2},
+		"retries exhausted":  {commitErrors: []error{conflict, conflict}, expectedCode: ErrConflict, expectedExecutions: 2, keptExecution: 2},
+		"rerun cannot mount": {mountErrors: []error{nil, unavailable}, commitErrors: []error{conflict},
+			expectedCode: ErrUnavailable, expectedExecutions: 1, keptExecution: 1},
 		"commit is pending":      {commitErrors: []error{conflict, unknown}, expectedCode: ErrOutcomeUnknown, expectedExecutions: 2, keptExecution: 2},
 		"mount reply is lost":    {mountErrors: []error{unknown}, expectedCode: ErrUnavailable},
 		"work fails":             {workErr: errors.New("failed"), expectedCode: ErrInternal, expectedExecutions: 1, keptExecution: 1},

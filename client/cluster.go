@@ -49,6 +49,10 @@ const (
 	StateReady       = "ready"
 	StateRecovering  = "recovering"
 	StateUnreachable = "unreachable"
+	// StateDiverged is that of a node whose state differs from that of a majority. It answers nothing.
+	StateDiverged = "diverged"
+	// StateInvalidCertificate is that of a node whose certificate is not valid by its own clock. It accepts no new connection.
+	StateInvalidCertificate = "invalid_certificate"
 )
 
 // Node is the status of a storage node.
@@ -60,12 +64,16 @@ type Node struct {
 	AppliedIndex uint64 `json:"applied_index"`
 	// Membership is "voter", "joining" or "leaving".
 	Membership string `json:"membership"`
+	// SupportedFormatVersion is the newest format version of the node's build, or 0 if it is unreachable.
+	SupportedFormatVersion uint32 `json:"supported_format_version"`
 }
 
 // ClusterStatus is the status of the storage nodes. Leader is "" if there is none.
 type ClusterStatus struct {
 	Leader string `json:"leader"`
 	Nodes  []Node `json:"nodes"`
+	// FormatVersion is the active version of the replicated state. It rises once every node supports a newer one.
+	FormatVersion uint32 `json:"format_version"`
 }
 
 // GetClusterStatus asks each storage node for its status. It needs no quorum.
@@ -73,8 +81,8 @@ func (c *Client) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
 	status, err := query(ctx, c, c.service.GetClusterStatus, &pb.GetClusterStatusRequest{})
 	return ClusterStatus{status.GetLeader(), convertAll(status.GetNodes(), func(node *pb.NodeStatus) Node {
 		membership := strings.ToLower(strings.TrimPrefix(node.GetMemberStatus().String(), "MEMBER_STATUS_"))
-		return Node{node.GetName(), node.GetZone(), node.GetState(), node.GetAddress(), node.GetAppliedIndex(), membership}
-	})}, err
+		return Node{node.GetName(), node.GetZone(), node.GetState(), node.GetAddress(), node.GetAppliedIndex(), membership, node.GetSupportedFormatVersion()}
+	}), status.GetFormatVersion()}, err
 }
 
 // OpenMount is a mount on any executor, as storage records it.

@@ -20,6 +20,7 @@ const (
 	ErrUncommittedChanges = Code(apierror.UncommittedChanges)
 	ErrBaseExpired        = Code(apierror.BaseExpired)
 	ErrBaseDamaged        = Code(apierror.BaseDamaged)
+	ErrBaseReadFailed     = Code(apierror.BaseReadFailed)
 	ErrCommandFailed      = Code(apierror.CommandFailed)
 	ErrInternal           = Code(apierror.Internal)
 	// ErrConflict comes with Error.Conflicts. The mount keeps its changes.

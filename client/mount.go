@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"syscall"
 	"time"
@@ -9,20 +10,41 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// Timings holds the milliseconds of a call, by phase.
+type Timings map[string]float64
+
 // Owner is the user and group that own a mount's files.
 type Owner struct{ UID, GID uint32 }
 
-// MountOptions configures Mount. The zero value gives a complete, writable snapshot of the newest generation.
+// MountOptions configures Mount. The zero value gives a writable snapshot of the newest generation.
 type MountOptions struct {
 	Generation uint64
 	ReadOnly   bool
-	// Lazy returns before the files' bytes are local. A read then waits for them, or fails with EIO.
+	// Lazy is the default: Mount returns before the files' bytes are local, and a read waits for them.
 	Lazy bool
+	// Complete returns only when every byte is local.
+	Complete bool
+	// SizeLimit is the number of bytes beyond which the run's writes fail with ENOSPC. 0 is the executor's default.
+	SizeLimit int64
 	// Owner is nil for the caller.
 	Owner  *Owner
 	Labels map[string]string
+	// Socket is where to create a socket for the run, which serves only this mount and its workspace.
+	Socket string
+	// Cgroup is the directory of the run's cgroup (version 2, or version 1's freezer), which the executor may freeze for an instant.
+	// RebaseOptions.Live needs it, and with it CommitOptions.AllowOpenFiles saves one instant of the files that are being written.
+	Cgroup string
+	// IsCgroupOptional mounts without Cgroup if the executor cannot use it. Mount.Cgroup then is empty.
+	IsCgroupOptional bool
+	// Checkpoint is the ID of a checkpoint to resume. The mount has its generation and its uncommitted changes.
+	Checkpoint string
+	// TTL ends the mount once it has not been renewed for this duration, and no process uses it. 0 is none, except in Run.
+	TTL      time.Duration
+	OnExpiry Expiry
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
+
+	isTTLOptional bool
 }
 
 // Mount describes a private snapshot. Its Path identifies it in other calls.
@@ -36,6 +58,22 @@ type Mount struct {
 	// MissingBytes is the size of what the cache lacked when the mount began.
 	MissingBytes int64     `json:"missing_bytes"`
 	MountedTime  time.Time `json:"mounted_time"`
+	// Complete says that no content is missing, so the mount needs no network.
+	Complete bool `json:"complete"`
+	// SizeLimit is the number of bytes that the run may write, or 0 for no limit.
+	SizeLimit int64 `json:"size_limit"`
+	// Socket is the mount socket, if there is one.
+	Socket string `json:"mount_socket,omitempty"`
+	// Cgroup is the run's cgroup, if the mount has one.
+	Cgroup string `json:"cgroup,omitempty"`
+	// Checkpoint is the one that the mount resumed, if any.
+	Checkpoint string `json:"checkpoint,omitempty"`
+	// TTLSeconds is 0 for a mount without a TTL.
+	TTLSeconds float64 `json:"ttl_seconds"`
+	// Replayed says that an earlier call with the same RequestID made the mount.
+	Replayed bool `json:"replayed"`
+	// Timings is set only in the result of the call Mount.
+	Timings Timings `json:"timings,omitempty"`
 	// Problem says why the mount needs attention. It is empty if the mount is healthy.
 	Problem string `json:"problem,omitempty"`
 }
@@ -44,7 +82,10 @@ func convertMount(info *pb.MountInfo) Mount {
 	return Mount{
 		ID: info.GetMountId(), Path: string(info.GetDirectory()), Workspace: info.GetWorkspace(), Generation: info.GetGeneration(),
 		Labels: convertLabels(info.GetLabels()), Backend: info.GetBackend(), MissingBytes: info.GetMissingBytes(), Problem: info.GetProblem(),
-		MountedTime: time.Unix(0, info.GetMountedNs()).UTC(),
+		Timings:     info.GetTimings(),
+		MountedTime: time.Unix(0, info.GetMountedNs()).UTC(), Socket: string(info.GetMountSocket()), Replayed: info.GetReplayed(),
+		Checkpoint: info.GetCheckpoint(), TTLSeconds: time.Duration(info.GetTtlNs()).Seconds(),
+		Complete: info != nil && !info.GetIncomplete(), SizeLimit: info.GetSizeLimit(), Cgroup: string(info.GetCgroup()),
 	}
 }
 
@@ -55,6 +96,7 @@ func convertLabels(labels map[string]string) map[string]string {
 }
 
 // Mount publishes an exact snapshot of workspace at directory, which must be absent or empty.
+// If ctx ends first, it removes the mount, or else names it in its error.
 func (c *Client) Mount(ctx context.Context, workspace, directory string, options MountOptions) (Mount, error) {
 	path, err := encodeDirectory(directory)
 	if err != nil {
@@ -62,12 +104,30 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 	}
 	request := &pb.MountRequest{
 		Workspace: workspace, Directory: path, Generation: options.Generation, ReadOnly: options.ReadOnly,
-		Lazy: options.Lazy, Labels: options.Labels, RequestKey: options.RequestID,
+		Lazy: options.Lazy, Complete: options.Complete, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
+	}
+	if options.Socket != "" {
+		if request.MountSocket, err = encodeDirectory(options.Socket); err != nil {
+			return Mount{}, err
+		}
+	}
+	if request.IsCgroupOptional = options.IsCgroupOptional; options.Cgroup != "" {
+		if request.Cgroup, err = encodeDirectory(options.Cgroup); err != nil {
+			return Mount{}, err
+		}
 	}
 	if options.Owner != nil {
 		request.Owner = &pb.Owner{Uid: options.Owner.UID, Gid: options.Owner.GID}
 	}
-	info, err := mutate(ctx, c, c.service.Mount, request)
+	info, err := c.sendMount(ctx, request, options)
+	if err == nil && options.SizeLimit != 0 && info.GetSizeLimit() == 0 {
+		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that has no size limits"}
+		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
+	}
+	if err == nil && options.Cgroup != "" && !options.IsCgroupOptional && len(info.GetCgroup()) == 0 {
+		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that cannot freeze a cgroup"}
+		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
+	}
 	return convertMount(info), err
 }
 
@@ -99,7 +159,9 @@ func (c *Client) GetStatus(ctx context.Context, directory string) (Status, error
 		return Status{}, err
 	}
 	response, err := query(ctx, c, c.service.GetStatus, &pb.GetStatusRequest{Directory: path})
-	return Status{response.GetGeneration(), convertAll(response.GetChanges(), convertChange), convertAll(response.GetSkipped(), convertSkipped), response.GetProblem()}, err
+	return Status{
+		response.GetGeneration(), convertAll(response.GetChanges(), convertChange), convertAll(response.GetSkipped(), convertSkipped), response.GetProblem(),
+	}, err
 }
 
 // MergeMode says how to resolve a conflict in a text file.
@@ -132,6 +194,8 @@ type CommitOptions struct {
 	// Author defaults to the caller's user name and the executor's name.
 	Author string
 	Merge  MergeMode
+	// Paths, if set, limits the commit to the changes at or below them, with the directories and atomic groups that they need.
+	Paths []string
 	// RequireUnchanged also refuses the commit if another one changed these paths, or their descendants.
 	RequireUnchanged []string
 	// RequireHead also refuses the commit if another one changed any path.
@@ -142,7 +206,7 @@ type CommitOptions struct {
 	ToFork string
 	// RequestID makes a repeat of the call return the first result. Log shows it.
 	RequestID string
-	// Reservation is the turn that this commit uses, if any.
+	// Reservation is the one that this commit uses, if any.
 	Reservation *Reservation
 
 	// provisional keeps a refusal from becoming the result of RequestID, because a rerun follows.
@@ -159,7 +223,8 @@ type CommitResult struct {
 	Attempts int           `json:"attempts"`
 	Skipped  []SkippedPath `json:"skipped"`
 	// Replayed means that this is the result of an earlier call with the same RequestID.
-	Replayed bool `json:"replayed,omitempty"`
+	Replayed bool    `json:"replayed"`
+	Timings  Timings `json:"timings,omitempty"`
 }
 
 // Commit saves the changes of the mount at directory as a new generation. After any error the mount keeps them.
@@ -177,15 +242,27 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		Directory: path, Message: options.Message, Author: options.Author, Merge: merge,
 		RequireUnchanged: encodePaths(options.RequireUnchanged), RequireHead: options.RequireHead,
 		AllowOpenFiles: options.AllowOpenFiles, ToFork: options.ToFork, RequestKey: options.RequestID, Provisional: options.provisional,
+		CanAcknowledge: true, Paths: encodePaths(options.Paths),
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id
 	}
-	response, err := mutate(ctx, c, c.service.Commit, request)
+	call := c.service.Commit
+	if len(options.Paths) > 0 {
+		call = c.service.CommitPaths
+	}
+	response, err := mutate(ctx, c, call, request)
+	if response.GetNeedsAcknowledgement() {
+		c.acknowledgeFork(ctx, path, response.GetWorkspace())
+	}
+	return convertCommitResult(response), err
+}
+
+func convertCommitResult(response *pb.CommitResponse) CommitResult {
 	return CommitResult{
-		Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Changed: response.GetChanged(),
+		Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Changed: response.GetChanged(), Timings: response.GetTimings(),
 		Attempts: int(response.GetAttempts()), Skipped: convertAll(response.GetSkipped(), convertSkipped), Replayed: response.GetReplayed(),
-	}, err
+	}
 }
 
 // RebaseOptions says how Rebase resolves conflicts.
@@ -193,6 +270,9 @@ type RebaseOptions struct {
 	Merge MergeMode
 	// Ours keeps the mount's version of these paths, and Theirs takes upstream's.
 	Ours, Theirs []string
+	// Live rebases in place, while processes use the mount. It needs MountOptions.Cgroup, which is frozen while the files change.
+	// It gives ErrBusy if a path that it must change is open, mapped or a working directory that would vanish.
+	Live bool
 }
 
 // RebaseResult is the result of Rebase.
@@ -212,7 +292,7 @@ func (c *Client) Rebase(ctx context.Context, directory string, options RebaseOpt
 		return RebaseResult{}, err
 	}
 	response, err := mutate(ctx, c, c.service.Rebase,
-		&pb.RebaseRequest{Directory: path, Merge: merge, Ours: encodePaths(options.Ours), Theirs: encodePaths(options.Theirs)})
+		&pb.RebaseRequest{Directory: path, Merge: merge, Ours: encodePaths(options.Ours), Theirs: encodePaths(options.Theirs), Live: options.Live})
 	return RebaseResult{response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped)}, err
 }
 

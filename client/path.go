@@ -16,6 +16,8 @@ const (
 	Added    ChangeKind = "added"
 	Modified ChangeKind = "modified"
 	Deleted  ChangeKind = "deleted"
+	// Touched is a change of the modification time alone. It never conflicts, and does not block an unmount.
+	Touched ChangeKind = "touched"
 )
 
 // Change is one changed path.
@@ -35,6 +37,8 @@ type Conflict struct {
 	Path       string `json:"path"`
 	Generation uint64 `json:"generation"`
 	Author     string `json:"author"`
+	// Labels are those of the mount that committed Generation, or nil.
+	Labels map[string]string `json:"labels,omitempty"`
 }
 
 // rawPath carries a path that a JSON string cannot.
@@ -94,7 +98,7 @@ func convertSkipped(skipped *pb.SkippedPath) SkippedPath {
 }
 
 func convertConflict(conflict *pb.Conflict) Conflict {
-	return Conflict{string(conflict.GetPath()), conflict.GetGeneration(), conflict.GetAuthor()}
+	return Conflict{string(conflict.GetPath()), conflict.GetGeneration(), conflict.GetAuthor(), conflict.GetLabels()}
 }
 
 func encodePaths(paths []string) [][]byte {

@@ -6,15 +6,18 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// Reservation is a writer's turn on contended paths. It is advisory: it orders writers, and storage still checks each commit.
+// Reservation is a writer's advisory lock on contended paths. It orders writers, and storage still checks each commit.
 type Reservation struct {
 	id     []byte
 	cancel context.CancelFunc
@@ -22,7 +25,7 @@ type Reservation struct {
 }
 
 // Reserve waits in the workspace's queue for paths. The context bounds only the wait.
-// The turn lasts until a Commit uses it or Release is called, which the caller must do in either case.
+// The reservation lasts until a Commit uses it or Release is called, which the caller must do in either case.
 func (c *Client) Reserve(ctx context.Context, workspace string, paths []string) (*Reservation, error) {
 	streamContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
@@ -42,7 +45,7 @@ func (c *Client) Reserve(ctx context.Context, workspace string, paths []string) 
 	}, &pb.HoldReservationRequest{Workspace: workspace, Paths: encodePaths(paths)})
 }
 
-// Release ends the turn. It does nothing on a nil Reservation.
+// Release ends the reservation. It does nothing on a nil Reservation.
 func (r *Reservation) Release() {
 	if r != nil {
 		r.cancel()
@@ -54,7 +57,12 @@ func (r *Reservation) Release() {
 type RunOptions struct {
 	// ScratchDirectory is the parent of the mounts. It defaults to os.TempDir().
 	ScratchDirectory string
-	// Mount.RequestID is ignored, since each execution has its own mount.
+	// CreatesSockets gives each execution a mount socket, in a directory of its own beside the mount. Mount.Socket names it to work.
+	CreatesSockets bool
+	// DiscardOnFailure keeps no mount after an error, unless that is ErrOutcomeUnknown.
+	DiscardOnFailure bool
+	// Mount.RequestID and Mount.Socket are ignored, since each execution has its own mount.
+	// Mount.TTL defaults to DefaultRunTTL. Run renews it, and removes it from the mount that it keeps.
 	Mount  MountOptions
 	Commit CommitOptions
 	// Retries is the number of reruns allowed after a conflict.
@@ -73,21 +81,38 @@ type RunResult struct {
 	Attempts   int           `json:"attempts"`
 	Executions int           `json:"executions"`
 	Skipped    []SkippedPath `json:"skipped"`
+	// Replayed says that Generation is that of an earlier commit with the same Commit.RequestID, and this run saved nothing.
+	Replayed bool `json:"replayed"`
 	// KeptPath is the mount that was left in place because it may hold unsaved work, or "".
 	KeptPath string `json:"kept_path"`
+	// Conflicts are those that refused the run's commits, also if a rerun succeeded.
+	Conflicts []Conflict `json:"conflicts"`
+	// Timings has the sums of "mount", "command", "commit", "reservation" and "unmount". The executor's log divides the calls further.
+	Timings Timings `json:"timings"`
 }
 
-// Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is.
+// Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
+// unless ctx has ended and a mount is kept, which the error then names.
 //
-// After a conflict it waits for its turn on the conflicting paths and calls work again on a new
+// After a conflict it waits for a reservation on the conflicting paths and calls work again on a new
 // snapshot, so that competing runs execute at most twice each. Unsaved work is never discarded,
-// except that of an execution which a later one superseded.
-func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, work func(context.Context, Mount) error) (RunResult, error) {
-	if options.Retries > 0 && options.Mount.Generation != 0 {
-		return RunResult{}, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d", options.Mount.Generation)
+// except that of an execution which a later one, or an earlier commit with the same request ID, superseded.
+// If that commit is known at the start, work is not called.
+func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, work func(context.Context, Mount) error) (result RunResult, err error) {
+	if options.Retries > 0 && options.Mount.Checkpoint != "" {
+		return RunResult{}, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with a checkpoint")
 	}
-	options.Mount.RequestID = ""
-	r := &run{client: c, workspace: workspace, options: options, result: RunResult{Skipped: []SkippedPath{}}}
+	options.Mount.applyRunDefaults()
+	if options.Retries > 0 && options.Mount.Generation != 0 {
+		return RunResult{}, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
+			options.Mount.Generation)
+	}
+	options.Mount.RequestID, options.Mount.Socket = "", ""
+	r := &run{client: c, workspace: workspace, options: options, result: RunResult{Skipped: []SkippedPath{}, Conflicts: []Conflict{}, Timings: Timings{}}}
+	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
+		return r.result, err
+	}
+	defer func() { err = r.end(ctx, err); result = r.result }()
 	var contendedPaths []string
 	for {
 		path, err := r.execute(ctx, contendedPaths, work)
@@ -97,7 +122,7 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 			return r.result, err
 		}
 		r.discardKeptMount(ctx)
-		r.result.KeptPath = path
+		r.result.KeptPath, r.result.Conflicts = path, append(r.result.Conflicts, conflict.err.Conflicts...)
 		if r.result.Executions > options.Retries {
 			return r.result, conflict.err
 		}
@@ -119,6 +144,13 @@ type run struct {
 	workspace string
 	options   RunOptions
 	result    RunResult
+	// stopRenewals has an element for each mount with a TTL.
+	stopRenewals []func()
+}
+
+// addTiming counts the time since start for phase, in whole microseconds.
+func (r *run) addTiming(phase string, start time.Time) {
+	r.result.Timings[phase] = math.Round(r.result.Timings[phase]*1000+float64(time.Since(start).Microseconds())) / 1000
 }
 
 func (r *run) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -128,6 +160,28 @@ func (r *run) applyTimeout(ctx context.Context) (context.Context, context.Cancel
 	return context.WithCancel(ctx)
 }
 
+// lookUpResult adopts the result of an earlier commit with the run's request ID, if there is one.
+func (r *run) lookUpResult(ctx context.Context) error {
+	if r.options.Commit.RequestID == "" || r.options.Mount.ReadOnly {
+		return nil
+	}
+	defer r.addTiming("commit", time.Now())
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	first, err := query(ctx, r.client, func(ctx context.Context, request *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
+		response, err := r.client.service.LookupCommit(ctx, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return nil, nil // With an older executor, only the commit finds the first result.
+		}
+		return response, err
+	}, &pb.LookupCommitRequest{Workspace: r.workspace, RequestKey: r.options.Commit.RequestID, ToFork: r.options.Commit.ToFork})
+	if first.GetGeneration() != 0 {
+		r.result.BaseGeneration, r.result.Generation = first.GetBaseGeneration(), first.GetGeneration()
+		r.result.Changed, r.result.Replayed = !first.GetIsUnchanged(), true
+	}
+	return err
+}
+
 // execute makes one attempt. It returns the path of the mount that may exist, or "".
 func (r *run) execute(ctx context.Context, contendedPaths []string, work func(context.Context, Mount) error) (string, error) {
 	commitOptions := r.options.Commit
@@ -135,26 +189,37 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	if len(contendedPaths) > 0 {
 		reserveContext, cancel := r.applyTimeout(ctx)
 		defer cancel()
-		// Without a turn the rerun is still correct, and only more likely to conflict.
+		start := time.Now()
+		// Without a reservation the rerun is still correct, and only more likely to conflict.
 		commitOptions.Reservation, _ = r.client.Reserve(reserveContext, r.workspace, contendedPaths)
+		r.addTiming("reservation", start)
 		defer commitOptions.Reservation.Release()
 	}
 
 	directory := filepath.Join(cmp.Or(r.options.ScratchDirectory, os.TempDir()), "snapws-run-"+rand.Text()[:16])
+	if r.options.CreatesSockets {
+		r.options.Mount.Socket = filepath.Join(directory+socketDirectorySuffix, "mount.sock")
+	}
 	mountContext, cancel := r.applyTimeout(ctx)
 	defer cancel()
+	start := time.Now()
 	mount, err := r.client.Mount(mountContext, r.workspace, directory, r.options.Mount)
+	r.addTiming("mount", start)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		// The work has not started, so no commit is in doubt.
 		_ = r.unmount(ctx, directory, UnmountOptions{})
 		return "", newError(ErrUnavailable, "mount %q: %w", directory, errors.New(err.Error()))
 	}
 	if err != nil {
+		_ = os.Remove(directory + socketDirectorySuffix) // It may not exist.
 		return "", err
 	}
 	r.result.BaseGeneration = mount.Generation
 	r.result.Executions++
-	if err := work(ctx, mount); err != nil {
+	r.startRenewal(mount)
+	start = time.Now()
+	err = work(ctx, mount)
+	if r.addTiming("command", start); err != nil {
 		return mount.Path, err
 	}
 	if r.options.Mount.ReadOnly {
@@ -164,7 +229,12 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 
 	commitContext, cancel := r.applyTimeout(ctx)
 	defer cancel()
+	start = time.Now()
 	commit, err := r.client.Commit(commitContext, mount.Path, commitOptions)
+	r.addTiming("commit", start)
+	if errors.Is(err, ErrOutcomeUnknown) && ctx.Err() != nil {
+		commit, err = r.recoverCanceledCommit(ctx, mount.Path, commitOptions, err)
+	}
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Code == ErrConflict {
 		r.result.Attempts++
 		return mount.Path, &commitConflict{refusal}
@@ -176,7 +246,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		return "", err
 	}
 	r.result.Generation, r.result.Changed, r.result.Skipped = commit.Generation, commit.Changed, commit.Skipped
-	r.result.Attempts += commit.Attempts
+	r.result.Attempts, r.result.Replayed = r.result.Attempts+commit.Attempts, commit.Replayed
 	return mount.Path, err
 }
 
@@ -185,7 +255,7 @@ func (r *run) finish(ctx context.Context, path string, saved bool) {
 	if path == "" {
 		return
 	}
-	kept := r.unmount(ctx, path, UnmountOptions{}) != nil
+	kept := r.unmount(ctx, path, UnmountOptions{Discard: r.result.Replayed}) != nil
 	if saved || kept {
 		r.discardKeptMount(ctx)
 	}
@@ -200,20 +270,18 @@ func (r *run) discardKeptMount(ctx context.Context) {
 	}
 }
 
-// lateUnmountTimeout bounds clean-up after the caller's context has ended.
-const lateUnmountTimeout = 2 * time.Second
+const socketDirectorySuffix = ".socket"
 
 func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) error {
-	var cancel context.CancelFunc
-	if ctx.Err() == nil {
-		ctx, cancel = r.applyTimeout(ctx)
-	} else {
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), lateUnmountTimeout)
-	}
+	defer r.addTiming("unmount", time.Now())
+	ctx, endGracePeriod := withGracePeriod(ctx)
+	defer endGracePeriod()
+	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
 	if err := r.client.Unmount(ctx, path, options); err != nil {
 		return err
 	}
 	_ = os.Remove(path) // The executor may have removed the empty directory already.
+	_ = os.Remove(path + socketDirectorySuffix)
 	return nil
 }

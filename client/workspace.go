@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/hex"
 	"io"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/quillfern/snapws/proto/pb"
@@ -13,6 +15,8 @@ import (
 type CreateOptions struct {
 	// From is a directory to copy. Without it the workspace is empty.
 	From string
+	// FromTar is a tar archive to read instead, plain or compressed with gzip or zstd.
+	FromTar io.Reader
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
 }
@@ -22,14 +26,19 @@ type CreateResult struct {
 	Workspace  string        `json:"workspace"`
 	Generation uint64        `json:"generation"`
 	Skipped    []SkippedPath `json:"skipped"`
+	// Replayed says that this is the result of an earlier call with the same RequestID.
+	Replayed bool `json:"replayed"`
 }
 
 func convertCreateResult(response *pb.CreateResponse) CreateResult {
-	return CreateResult{response.GetWorkspace(), response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped)}
+	return CreateResult{response.GetWorkspace(), response.GetGeneration(), convertAll(response.GetSkipped(), convertSkipped), response.GetReplayed()}
 }
 
 // Create creates a workspace at generation 1.
 func (c *Client) Create(ctx context.Context, workspace string, options CreateOptions) (CreateResult, error) {
+	if options.FromTar != nil {
+		return c.createFromTar(ctx, workspace, options)
+	}
 	request := &pb.CreateRequest{Workspace: workspace, RequestKey: options.RequestID}
 	if options.From != "" {
 		var err error
@@ -45,6 +54,8 @@ func (c *Client) Create(ctx context.Context, workspace string, options CreateOpt
 type ForkOptions struct {
 	// Generation is 0 for the newest.
 	Generation uint64
+	// TTL, unless it is 0, deletes the fork after this duration, or once its last mount has ended.
+	TTL time.Duration
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
 }
@@ -52,7 +63,11 @@ type ForkOptions struct {
 // Fork creates workspace from a generation of source. It copies no file data.
 func (c *Client) Fork(ctx context.Context, source, workspace string, options ForkOptions) (CreateResult, error) {
 	response, err := mutate(ctx, c, c.service.Fork,
-		&pb.ForkRequest{Source: source, Workspace: workspace, Generation: options.Generation, RequestKey: options.RequestID})
+		&pb.ForkRequest{Source: source, Workspace: workspace, Generation: options.Generation, RequestKey: options.RequestID, TtlNs: int64(options.TTL)})
+	if err == nil && options.TTL != 0 && response.GetExpiresNs() == 0 {
+		err = newError(ErrInvalidArgument,
+			"fork %q exists without a TTL: the executor is of a release that has none, or the request ID was first used without one", workspace)
+	}
 	return convertCreateResult(response), err
 }
 
@@ -60,23 +75,35 @@ func (c *Client) Fork(ctx context.Context, source, workspace string, options For
 type Workspace struct {
 	Name       string `json:"workspace"`
 	Generation uint64 `json:"generation"`
+	// ExpiresTime is zero unless the workspace is a fork with a TTL.
+	ExpiresTime time.Time `json:"expires_time,omitzero"`
 }
 
 func convertWorkspace(info *pb.WorkspaceInfo) Workspace {
-	return Workspace{info.GetName(), info.GetGeneration()}
+	workspace := Workspace{Name: info.GetName(), Generation: info.GetGeneration()}
+	if info.GetExpiresNs() != 0 {
+		workspace.ExpiresTime = time.Unix(0, info.GetExpiresNs()).UTC()
+	}
+	return workspace
 }
 
 // ListWorkspaces returns the cluster's workspaces, sorted by name.
 func (c *Client) ListWorkspaces(ctx context.Context) ([]Workspace, error) {
+	return c.ListWorkspacesWithPrefix(ctx, "")
+}
+
+// ListWorkspacesWithPrefix is ListWorkspaces for the names that start with prefix.
+func (c *Client) ListWorkspacesWithPrefix(ctx context.Context, prefix string) ([]Workspace, error) {
 	workspaces := []Workspace{}
-	for request := (&pb.ListWorkspacesRequest{}); ; request.After = workspaces[len(workspaces)-1].Name {
+	for request := (&pb.ListWorkspacesRequest{Prefix: prefix}); ; request.After = workspaces[len(workspaces)-1].Name {
 		response, err := query(ctx, c, c.service.ListWorkspaces, request)
 		if err != nil {
 			return nil, err
 		}
 		workspaces = append(workspaces, convertAll(response.GetWorkspaces(), convertWorkspace)...)
 		if !response.GetMore() || len(response.GetWorkspaces()) == 0 {
-			return workspaces, nil
+			// Storage of the previous release ignores the prefix.
+			return slices.DeleteFunc(workspaces, func(workspace Workspace) bool { return !strings.HasPrefix(workspace.Name, prefix) }), nil
 		}
 	}
 }
@@ -102,6 +129,8 @@ type Generation struct {
 	EntryCount int64     `json:"entry_count"`
 	TotalBytes int64     `json:"total_bytes"`
 	Tags       []string  `json:"tags"`
+	// Labels are those of the mount that committed the generation.
+	Labels map[string]string `json:"labels"`
 }
 
 func convertGeneration(info *pb.GenerationInfo) Generation {
@@ -109,6 +138,7 @@ func convertGeneration(info *pb.GenerationInfo) Generation {
 		Generation: info.GetGeneration(), BaseGeneration: info.GetBaseGeneration(), Manifest: hex.EncodeToString(info.GetDigest()),
 		Author: info.GetAuthor(), Message: info.GetMessage(), Time: time.Unix(0, info.GetTimeNs()).UTC(), RequestID: info.GetRequestKey(),
 		EntryCount: info.GetEntryCount(), TotalBytes: info.GetTotalBytes(), Tags: append([]string{}, info.GetTags()...),
+		Labels: convertLabels(info.GetLabels()),
 	}
 }
 
@@ -149,8 +179,21 @@ type RestoreOptions struct {
 
 // Restore commits a new generation with the content of an earlier one, and returns its number.
 func (c *Client) Restore(ctx context.Context, workspace string, generation uint64, options RestoreOptions) (uint64, error) {
+	result, err := c.RestoreWithResult(ctx, workspace, generation, options)
+	return result.Generation, err
+}
+
+// RestoreResult is the result of RestoreWithResult.
+type RestoreResult struct {
+	Generation uint64 `json:"generation"`
+	// Replayed says that this is the result of an earlier call with the same RequestID.
+	Replayed bool `json:"replayed"`
+}
+
+// RestoreWithResult is Restore for a caller that must recognize a repeat.
+func (c *Client) RestoreWithResult(ctx context.Context, workspace string, generation uint64, options RestoreOptions) (RestoreResult, error) {
 	response, err := mutate(ctx, c, c.service.Restore, &pb.RestoreRequest{Workspace: workspace, Generation: generation, RequestKey: options.RequestID})
-	return response.GetGeneration(), err
+	return RestoreResult{response.GetGeneration(), response.GetReplayed()}, err
 }
 
 // Tag names a generation (0 for the newest), which is then never collected. It returns the generation.
@@ -171,12 +214,6 @@ func (c *Client) Delete(ctx context.Context, workspace string) (Workspace, error
 	return convertWorkspace(info), err
 }
 
-// Undelete recovers a deleted workspace.
-func (c *Client) Undelete(ctx context.Context, workspace string) (Workspace, error) {
-	info, err := mutate(ctx, c, c.service.Undelete, &pb.WorkspaceRequest{Workspace: workspace})
-	return convertWorkspace(info), err
-}
-
 // PathRules holds the globs that a workspace adds to the default rules.
 type PathRules struct {
 	// Atomic paths conflict as a group and are never merged as text.
@@ -185,10 +222,28 @@ type PathRules struct {
 	Regenerable []string `json:"regenerable"`
 	// Exclude matches new paths that are never saved.
 	Exclude []string `json:"exclude"`
+	// Merge says how paths are merged, with or without a merge option. The last matching rule applies.
+	Merge []MergeRule `json:"merge"`
+	// MaxBytes is the limit of SetMaxBytes, or 0. SetRules ignores it.
+	MaxBytes int64 `json:"max_bytes"`
 }
 
-func convertRules(rules *pb.PathRules) PathRules {
-	return PathRules{append([]string{}, rules.GetAtomic()...), append([]string{}, rules.GetRegenerable()...), append([]string{}, rules.GetExclude()...)}
+// MergeRule sets the merge mode of the paths that match a glob.
+type MergeRule struct {
+	Glob string `json:"glob"`
+	// Mode is "text", "union", "json" or "none".
+	Mode string `json:"mode"`
+}
+
+func convertRules(message *pb.PathRules) PathRules {
+	rules := PathRules{
+		Atomic: append([]string{}, message.GetAtomic()...), Regenerable: append([]string{}, message.GetRegenerable()...),
+		Exclude: append([]string{}, message.GetExclude()...), Merge: []MergeRule{}, MaxBytes: message.GetMaxBytes(),
+	}
+	for _, rule := range message.GetMerge() {
+		rules.Merge = append(rules.Merge, MergeRule{Glob: rule.GetGlob(), Mode: rule.GetMode()})
+	}
+	return rules
 }
 
 // GetRules returns the workspace's path rules.
@@ -199,31 +254,29 @@ func (c *Client) GetRules(ctx context.Context, workspace string) (PathRules, err
 
 // SetRules replaces the workspace's path rules, and returns them.
 func (c *Client) SetRules(ctx context.Context, workspace string, rules PathRules) (PathRules, error) {
-	stored, err := mutate(ctx, c, c.service.Configure, &pb.ConfigureRequest{
-		Workspace: workspace, Rules: &pb.PathRules{Atomic: rules.Atomic, Regenerable: rules.Regenerable, Exclude: rules.Exclude},
-	})
+	message := &pb.PathRules{Atomic: rules.Atomic, Regenerable: rules.Regenerable, Exclude: rules.Exclude}
+	for _, rule := range rules.Merge {
+		message.Merge = append(message.Merge, &pb.MergeRule{Glob: rule.Glob, Mode: rule.Mode})
+	}
+	stored, err := mutate(ctx, c, c.service.Configure, &pb.ConfigureRequest{Workspace: workspace, Rules: message})
 	return convertRules(stored), err
 }
 
 // Export writes a generation (0 for the newest) to output as a tar stream. After an error the stream is incomplete.
 func (c *Client) Export(ctx context.Context, workspace string, generation uint64, output io.Writer) error {
-	var writeErr error
-	_, err := query(ctx, c, func(ctx context.Context, request *pb.ExportRequest) (struct{}, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		stream, err := c.service.Export(ctx, request)
-		if err != nil {
-			cancel()
-			return struct{}{}, err
-		}
-		defer stream.Close()
-		defer cancel() // Close would otherwise read the rest of the stream.
-		for writeErr == nil && stream.Receive() {
-			_, writeErr = output.Write(stream.Msg().GetData())
-		}
-		return struct{}{}, stream.Err()
-	}, &pb.ExportRequest{Workspace: workspace, Generation: generation})
-	if writeErr != nil {
-		return newError(ErrInternal, "write the tar stream: %w", writeErr)
-	}
-	return err
+	return c.ExportWithOptions(ctx, workspace, output, ExportOptions{Generation: generation})
+}
+
+// ExportOptions configures ExportWithOptions.
+type ExportOptions struct {
+	// Generation is 0 for the newest.
+	Generation uint64
+	// PreserveSetuid keeps the set-user-ID and set-group-ID bits of files, which any run can set.
+	PreserveSetuid bool
+}
+
+// ExportWithOptions is Export with more options.
+func (c *Client) ExportWithOptions(ctx context.Context, workspace string, output io.Writer, options ExportOptions) error {
+	request := &pb.ExportRequest{Workspace: workspace, Generation: options.Generation, PreserveSetuid: options.PreserveSetuid}
+	return copyStream(ctx, c, c.service.Export, request, output, (*pb.ExportResponse).GetData)
 }

@@ -28,7 +28,35 @@ These were compared on paper; only the last was built.
   hold, but the other shards suffice, and otherwise the backup reads a new snapshot and keeps what it has copied.
 - **State pages end at keys chosen by hash**, so a changed row rewrites one page and not every later one.
 - **Old leases are made overdue at restore.** Otherwise the pins of mounts that no longer exist would block `delete`
-  and collection for a whole lease.
+  and collection for a whole lease. A renewal can come before the first tick, so the mounts are also [fenced](lost-members.md).
+
+## A backup that is paused
+
+The first release renewed an expired hold as if nothing had happened. A `--keep 1` that was paused for 32 s, while a second backup ran,
+then deleted that backup and kept its own, whose objects the second had pruned.
+
+| option | verdict |
+| --- | --- |
+| A fencing token on the storage nodes | The nodes do not see the writes to the location, so a token fences nothing there. |
+| Conditional writes in the location | Not every S3-compatible store has them, and no condition makes one object's deletion depend on another object. |
+| Check the hold before each deletion | Kept, but not enough: a process can stop between the check and the request, and a request can be delayed. |
+| Make a late deletion harmless | Chosen. The package comment of `internal/admin/backup` has the two rules. |
+
+Packs needed no change, because a pack that left the catalog never returns. A page's content can return, so a stored page now includes the name of
+the backup that wrote it, and the record maps the hash of its rows to that object. The first release ignores that field, and reads such a backup.
+The price is that an interrupted backup's pages are written again, as are all pages in the first backup after an upgrade.
+
+Simultaneous backups each asked all nodes at once, and gave up at any refusal, so all of them could fail. They now ask the node with the lowest ID first, and then need a majority.
+
+## Object stores
+
+The SDK's retries are bounded by a count, and its timeout covered only the response's headers. One loop now covers a whole operation, with the download, and a
+watchdog covers every phase. Surviving 90 s of throttling and giving up within 120 s leaves 95 s for retries and 24 s for the last attempt.
+
+The SDK's `config` package would read the credentials file, but links the clients of the metadata service, STS and SSO. An INI parser reads the three keys instead.
+
+Root's backup was unreadable for the node's user. A group would also have admitted its other members, and a location owned by that user would let it redirect
+root's writes with a link. So only the files change owner. A restore as root covers older backups, and machines with other user IDs.
 
 ## Cost
 

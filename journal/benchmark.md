@@ -28,3 +28,27 @@ per 1,000 runs is a lower bound, and is reported beside the latency.
 On an 8-core AMD EPYC VM that also ran five storage nodes and 20 executors, with 15,000 workspaces of 100 kB, 111 runs/s of 10 s
 and about 1,100 runs open: playing 8,739 runs took 58 s of CPU time, or 6.7 ms a run, including the runs' own file operations. Creating the
 workspaces took 118 s, and the check 17 s. No answer was wrong. That machine was saturated (load average 38), and p99 was 562 ms.
+
+## Stale mounts and clocks
+
+Earlier runs on separate machines reported up to 1,738 stale mounts, which were put down to clock error without proof. The check compared the clocks of two machines.
+Shards now send each other a datagram for every acknowledged commit, and a mount must show at least the generation that its shard had heard of when it began.
+
+One run for each build, on five storage nodes and six executors of 2 cores: 90 runs a second for 75 s on 24 workspaces. The executors' clocks were set 0.7 s behind, right, and 0.7 s ahead.
+Two zones were cut off in turn for 8 s, and the third lost what it sent for 8 s. Both checkers read the same records.
+
+| cluster | mounts | at exactly the generation heard of | stale, by messages | stale, by clocks |
+| --- | --- | --- | --- | --- |
+| 1e12859 | 7,981 | 5,700 | 0 | 2,976 |
+| 0c752da | 7,949 | 5,779 | 0 | 3,012 |
+
+So skewed clocks produce such reports, and no mount was stale. For the 72% that showed exactly the known generation, one generation less would have been caught.
+
+## The agent profile
+
+Real repositories do not come in every size from 50 MB to 3 GB, and one of each would not fit in what a test machine can be sent. So a workspace is one repository, which ignored files of the
+corpus fill up. Those get a prefix, because chunks are cut at fixed offsets and a second copy would otherwise be stored once. The tracked files of two workspaces can be equal, which gains
+nothing, since unrelated workspaces share no content.
+
+ripgrep counts the word "run", and gets explicit globs in place of its own filters. That lets the model predict every line of its output. The lines of `git status` for untracked files are not checked,
+because the model does not interpret `.gitignore`.

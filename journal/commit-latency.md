@@ -4,7 +4,7 @@ The target is a one-file commit within twice etcd's compare-and-swap, and half o
 
 All figures are from one 8-core VM that ran five storage nodes, five executors and the client, with a workspace of 80,000 files. Its host was busy, and the same build took
 3.1 ms in one minute and 5.0 ms in another, with etcd moving alike. Runs of 5 s could not resolve 5%. So all variants ran at the same time as separate clusters and took
-turns: 60 turns of 100 ms for one writer, and 8 turns of 1 s for 150. Compare only within a series.
+intervals: 60 intervals of 100 ms for one writer, and 8 intervals of 1 s for 150. Compare only within a series.
 
 ## Where the time goes
 
@@ -36,7 +36,7 @@ under load.
 Together with the client's own transport (below), these took a commit from 5.15 to 4.94 ms, beside etcd's 2.51, and did not change the rate of 150 writers (3,555 and 3,532 a second). The transport alone gained
 0.16 ms in a later series, so **their gain in latency is within the noise**. They were kept for the work that they remove, which is measured or counted by itself here.
 
-- **The commit index travels with the next append** (`replica/notice.go`). Raft announced each commit in an empty append, which each follower answered: 16 messages for an entry, now 8. The storage nodes' processor time
+- **The commit index travels with the next append** (`replica/withheld.go`). Raft announced each commit in an empty append, which each follower answered: 16 messages for an entry, now 8. The storage nodes' processor time
   for one writer's commit fell from 10.3 and 10.1 ms to 9.5 and 8.8, in a build that also had the next item. A follower may lag by one entry until the next tick, 25 ms at most. A reader that waits there asks the leader,
   which costs it one round trip that it did not need before. To Raft a withheld message is a delayed or a lost one, so no invariant depends on this.
 - **Write-ahead logs are filled with zeros ahead of their records** (`pebblefs.PrefillLogs`), in the Raft log and the mount store. Pebble reads zeros as it reads a recycled log's tail. A test cuts the power during the fsyncs.

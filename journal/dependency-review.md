@@ -85,3 +85,58 @@ The role check had been tested only on a handler made for the test; `TestEndpoin
 `TestLinkSwappedInAtTheTargetPath` replaces a mount's parent by a link. Backup records, restored rows, pack records,
 consensus records and IDs gained fuzz targets, and the identity directory a fixture. None of these found a fault, but
 only two of the targets ran beyond their seeds, for 5 s each.
+
+## A third pass
+
+It covers mounts on demand, volumes, the freezer, live rebases, isolation, Git and backups. The suites also ran on Linux 6.1 and 6.12, where a failure led to the source.
+
+| dependency | source | our code |
+| --- | --- | --- |
+| go-fuse 2.12.1 | `protocol-server.go`, `parseRequest`, `doInit`, the handlers of interrupts, reads and forgets | `executor/device` |
+| loop devices | `loop_change_fd` and `loop_queue_work` in Linux 6.12 | `platform/loopdevice`, `snapshot/volume`, `overlay/loop.go` |
+| the freezers | `cgroup_update_frozen`, `cgroup_propagate_frozen` and `wait_for_vfork_done` in 6.12; the last also in 6.1 | `executor/cgroup`, `freeze.go` |
+| ext4, Btrfs | ordered data in `ext4_map_blocks`, `ext4_discard_work` and its caller in jbd2, `btrfs_record_unlink_dir` | `snapshot/update*.go`, `snapshot/volume` |
+| overlayfs, inotify | the open flags and the callers of `fsnotify_open` in 6.1 and 6.12 | `snapshot/watch*.go` |
+| mount namespaces | `listmount`, `statmount` and the `nsfs` iteration in 6.12 | `snapshot/usage` |
+| SQLite | excerpts of `vdbeCommit`, and a trace of a commit to two databases | `snapshot/instant.go`, `pathrules` |
+| TCP | the patch that added `TCP_RTO_MIN_US`; `tcp_delack_max` in 6.12 | `transport/tcp.go` |
+
+These were read against their documented behavior only, without opening the source again: the kernel's side of FUSE, version 1's freezer, fanotify, EROFS, user and PID namespaces,
+Git's index and repository layout, and the AWS SDK. Nothing uses Landlock.
+
+### Mismatches
+
+Each was reproduced before its fix.
+
+| | the dependency | the effect | fix and test |
+| --- | --- | --- | --- |
+| 14 | An fsync on Btrfs persists one inode's changes, not the earlier ones of other directories. | **After a power loss, a live rebase's journal said "applied", and a file that it had deleted was back.** | `syncfs` before the last rename, also on F2FS and ZFS, which were not tested. `TestLiveRebaseOnBtrfsIsDurableWithItsJournal` |
+| 15 | SQLite's journals name a super-journal by its absolute path, and count as committed if it is missing. | **A frozen capture of a transaction over two databases showed half of it in a mount at another path.** That was reproduced by killing SQLite and moving its directory. | The file is open exactly while the databases are written, so such a capture is repeated. `TestOpenSuperJournalOfSQLiteIsBusy` |
+| 16 | Git creates `packed-refs.new` exclusively. | A frozen capture could save it, after which `git gc` and the deletion of a packed ref always fail. | It is a lock file, as are those of the sequencer, a rebase, a bisection and `AUTO_MERGE`. `TestRoles` |
+| 17 | A parent in `vfork` counts as frozen, and sleeps uninterruptibly. | In a version 2 cgroup with descendants, the freeze timed out if it stopped a child before its `exec`. | The thread's wait channel is examined. `TestFreezeAcceptsAParentThatWaitsInVfork` |
+| 18 | go-fuse's protocol server writes no reply if the largest possible one would not fit. | A `READDIR`, which a listing of the server's root through `/proc` sends, was never answered. | `EIO`. `TestRequestWhoseReplyExceedsTheBufferIsAnswered` |
+| 19 | `listmount` takes the first mount on another namespace's initramfs for its root. | With a `/dev` left there, an unmount on 6.12 overlooked sandboxes, whose writes then failed. | A listing that is shorter than the namespace's count is repeated from the topmost mount. `TestSandboxKeepsMountBusy`, on such a machine |
+| 20 | Before 6.15, an overlay takes no layer from a detached mount. | The probe for watches failed on 6.12, so each commit examined the whole upper directory. | It runs in the mount's private directory. `TestWatched*` pass there. On 6.1 they skip: it opens upper files with `FMODE_NONOTIFY`. |
+
+Three failures on the older kernels were faults of tests:
+
+| test | cause | change |
+| --- | --- | --- |
+| `TestCaptureIsAtomic`, 2 of 10 runs on 6.1 | A `chmod` to the same mode within one clock tick changes nothing, so the capture rightly succeeded. | It repeats the `chmod` until the ctime advances. |
+| the same, 2 of 10 runs on 6.12 | It expected the token's last position. A capture shows the instant between its passes, and the last pass can move the token after visiting both directories. | It expects exactly that instant. The test then passed 30 of 30 runs on each kernel. |
+| `TestPowerLossDuringALiveRebaseLeavesOneGeneration` | After the shutdown ioctl, both kernels discard the blocks that the aborted transaction freed, so a file whose deletion was lost read as zeros. A plain ext4 does that too, and 7.3 does not. A machine without power sends no discards. | It turns discards off just before the ioctl. |
+
+### What matched
+
+- **FUSE.** An interrupt that overtakes its request gets `EAGAIN`, and forgets get no reply. A read is never short.
+- **Loop devices.** `LOOP_CHANGE_FD` needs a read-only device and an equal size, and freezes the queue for the switch.
+- **ext4.** Ordered mode does not wait for the data of unwritten extents. Volumes are mounted `nodioread_nolock`, so staged files have none.
+- **The version 2 freezer** reports a parent as frozen once its descendants are, whatever its own processes do. The code already checked each thread.
+- **Git.** The index's variable-length prefixes, extended flags, sparse entries and `index.skipHash` are handled. A merge takes every unknown file for a conflict.
+
+### Left as they are
+
+- A live rebase moves one directory into the upper directory of a mounted overlay, which overlayfs calls undefined. Its name is random and was never looked up, so no cache has it.
+  All later changes go through the overlay. The tests of live rebases pass on 6.1, 6.12 and 7.3.
+- A socket bounds only its own delayed acknowledgements by its minimum retransmission timeout. A peer older than 6.15 keeps its longer delay, which can cause needless retransmissions. That was not measured.
+- A merge does not count the branch in `BISECT_START` as checked out, as Git does. If the other side deletes it, `git bisect reset` needs an argument.

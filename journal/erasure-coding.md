@@ -87,3 +87,16 @@ packs. Replicas put 3.0 TB on each of five nodes and 2.8 TB on each of nine; cod
 cluster. Its cross-zone cost falls on the first reader in each zone, because the others fetch from peers.
 
 `--keep-replicas` is for clusters whose data fits and whose cross-zone traffic is billed or scarce.
+
+## Data shards in rotation
+
+Four executors prefetched 535 MB each from five nodes capped at 400 Mbit/s, and took 13.2 s where the links need 8.5. Two nodes were idle for the last 5 s.
+Only data shards are read, each pack chose its three at random, and 17 packs are too few to even that out.
+
+| option | verdict |
+| --- | --- |
+| read parity from idle nodes | Three times the bytes for each reconstructed range. Not built. |
+| give the next pack to the nodes with the fewest data shards of its workspace | Five coordinators encode at once, and a pack's record does not name its workspace. Not built. |
+| **a counter in 16 bits of the pack's ID, which rotates the nodes** | 10.8 s. No format changes, and an old pack's random bits are a random rotation. |
+
+Any five consecutive data shards are now on five nodes, which also helps a reader of one large file.

@@ -48,3 +48,10 @@ average was 110 to 280. No call failed. The longest interval without an accepted
 
 With round trips of 40 to 80 ms, 2% loss, fsyncs of up to 500 ms, pauses of 200 ms on any node and of up to 1 s on followers,
 and a false hint every second, a simulated minute has no election (`TestNoSpuriousElections`).
+
+## A snapshot after a clean restart
+
+A test that corrupts one replica's state failed once, because the replica had healed itself: 0.2 s after a clean stop it downloaded a snapshot, though it lacked two entries.
+A follower answers a message of an earlier term with an acknowledgement of index 0, which only tells the sender the new term. If the sender has won that term meanwhile, and has not yet
+matched the follower's log, etcd's Raft takes the answer for a match at index 0. The log starts at index 1, so it sends a snapshot. Every restart forces an election (I8), which makes this likely
+enough to see, and at the target the state is 100 GB. The leader now drops that answer. `TestScenarioAnswerToStaleHeartbeat` has the schedule.

@@ -24,4 +24,16 @@ The writes outside Pebble are covered by repeating the whole start when it fails
 
 `test/fault/space_test.go` fills real file systems: the leader's, then all, then restarts all nodes on them. The fault suite now fails on any unasked exit.
 
+## All disks full of half-live packs
+
+Compaction writes before it frees, so it found no room, and a join was refused because the old nodes were not writable.
+
+| option | verdict |
+| --- | --- |
+| Punch holes in the dead parts of a pack | A coded pack's parity covers the dead bytes too. |
+| Let compaction's ordinary upload use the headroom | It writes `f + 1` replicas. With seven nodes, replicas of half a pack take 2.0 times its size, and its shards took 1.75. |
+| Write coded shards into the headroom, one pack at a time, with a sweep in between | Chosen. No node's share of a coded pack grows. |
+
+A join alone gives one writable node, and an upload needs `f + 1`. So a full holder also takes part in a re-encoding that makes its shard smaller.
+
 Not solved: if a majority uses up its reserve too, mounts and collection wait until an operator frees space.

@@ -44,3 +44,10 @@ Two mistakes:
 - Pending bytes were first dated by the tick that saw them. A late acknowledgement could then pass as timely, and the simulated link of the unit test once had a queue of 390 ms. With the kernel's
   timestamps and slower growth, the worst of 36 runs is 197 ms, at 86 to 92% utilization.
 - Halving the current rate at each pause left the leader at the minimum of 4 MiB/s, apparently because it also pauses when all followers' links are congested. The estimate now falls by at most a tenth a pause.
+
+## A higher threshold
+
+Delayed ACKs between virtual machines took up to 49 ms, so the threshold is now 55 ms. Responses to reads that a run waits for are counted, and never paused.
+Re-encoding lost its own feedback on the latency of probes, since this pacer covers its transfers too.
+
+Resuming at 70% of the throughput instead of 50% gained nothing on links capped at 400 Mbit/s (11.4 and 10.5 s, against 11.1 and 10.9), and raised the simulated queue to 246 ms. It stays at half.

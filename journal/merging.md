@@ -3,7 +3,7 @@
 Storage refuses every stale write and never merges content. With 150 writers that append to one file, the executor must
 merge without losing a line and without a retry storm.
 
-## Blind retries or turns
+## Blind retries or reservations
 
 `go test ./test/writeback -v -run Appending` has 150 writers append to one file from one base, with 3 storage nodes and 2 executors.
 For blind retries, the call that waits for the reservation was replaced by a plain read of the head.
@@ -13,20 +13,20 @@ The builds ran alternately on one otherwise idle 8-core AMD EPYC VM.
 | build | seconds | attempts |
 | --- | --- | --- |
 | blind retries | 2.42, 2.54, 2.33 | 7,085, 7,375, 7,297 |
-| turns (chosen) | 0.68, 0.79, 0.75 | 299 each time |
-| turns, without the fsync of the pending commit (breaks I5) | 0.65, 0.74, 0.68 | 299 each time |
+| reservations (chosen) | 0.68, 0.79, 0.75 | 299 each time |
+| reservations, without the fsync of the pending commit (breaks I5) | 0.65, 0.74, 0.68 | 299 each time |
 
-With `-writers 1500`, turns took 9.3 s and 2,999 attempts (one run).
+With `-writers 1500`, reservations took 9.3 s and 2,999 attempts (one run).
 
-A turn is serial, so everything that does not need the head happens before it: the capture, reading both own sides of each
+A reservation is serial, so everything that does not need the head happens before it: the capture, reading both own sides of each
 contended file, and encoding the other files. The reply to `Reserve` carries the head's entries and inline chunks. The commit
-names the head as its base and ends the reservation, so a turn has no other request. Chunks that the head's file already has are not sent.
+names the head as its base and ends the reservation, so a reservation has no other request. Chunks that the head's file already has are not sent.
 
 A writer reserves all of its changed files and not only those that conflicted. Otherwise another of them could change before
-its turn and cost a third attempt. Directories are left out: every writer may create `notes/`, and storage merges that.
+its reservation and cost a third attempt. Directories are left out: every writer may create `notes/`, and storage merges that.
 
-The executor's fsync of the pending commit is inside the turn, and the guess was that it is a third of it. It could move out: persist
-only the request ID before the turn, and after a crash have storage either return that ID's result or refuse it for good. The third row bounds the gain
+The executor's fsync of the pending commit is inside the reservation, and the guess was that it is a third of it. It could move out: persist
+only the request ID before the reservation, and after a crash have storage either return that ID's result or refuse it for good. The third row bounds the gain
 at 5 to 10%, which does not pay for a second recovery path, so it was not built.
 
 ## The ancestor of a second merge
@@ -50,7 +50,7 @@ the mount last saved. It then works after the base was collected, and taking our
 
 ## What went wrong
 
-- **A staged commit lost its turn.** The leader ends a reservation with the commit's first log entry, but a stage takes several
+- **A staged commit lost its reservation.** The leader ends a reservation with the commit's first log entry, but a stage takes several
   to publish. The next writer could then change the contended file and get the stage refused, each time. Found by reading the leader's code.
   A staged commit now names no reservation and releases it afterwards. A 5,000-file merge amid 8 appending writers is a test.
 - **A skipped directory has no row.** If upstream deletes `p`, our `p/__pycache__` is skipped and counts as saved. A later file in it
@@ -76,15 +76,21 @@ workspace. Each figure is the median of three, with the range.
 | 150 writers on their own files, commits a second | 2,815 (2,717 to 2,816) | 6,533 (5,501 to 6,933) |
 | 1 writer, commits a second | 164 (159 to 172) | 366 (331 to 395) |
 
-A turn takes twice as long at 1,500 writers as at 150. The file grows with each round and its one chunk is sent whole in both directions,
+A reservation takes twice as long at 1,500 writers as at 150. The file grows with each round and its one chunk is sent whole in both directions,
 which may explain that; it was not profiled. Amid 150 appending writers, a 10,000-file commit took 1,456 ms against 1,102 idle, and another
 workspace's p99 was 49 ms against 29.
 
 ## Third attempts
 
-Two attempts hold only while the leader stays and holders keep their turns. Two runs showed a third:
+Two attempts hold only while the leader stays and holders keep their reservations. Two runs showed a third:
 
 - One of six rounds of 1,500 writers, at commit ef204b8. The cause was not recorded. Reading the code found one: a sender that gave up on a slow
-  proposal ended its turn while its entry was still in the log, so the next writer merged against a stale head. The turn now lasts until the entry is applied.
+  proposal ended its reservation while its entry was still in the log, so the next writer merged against a stale head. The reservation now lasts until the entry is applied.
 - `TestAppendingWritersNeedTwoAttempts` under the race detector, with eight test packages on eight cores: 308 attempts for 150 writers. The logs show two
   elections from CPU starvation, and the queue is the leader's soft state. The test is unchanged; CI now runs fewer packages at once.
+
+## A second change of leader
+
+A call without a deadline gives up once storage has been unavailable for 10 s, counted from its first failure. A queued commit that failed over once, and
+then waited that long on the new leader, gave up at the next change. The count now restarts after an attempt that outlasted a poll while other nodes
+reported a leader. An attempt that timed out or never connected does not restart it, or an executor that cannot reach the leader would wait forever.

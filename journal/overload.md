@@ -37,13 +37,13 @@ With 50 kB workspaces. Counts are the leader's, over 30 s.
 | released | 1,000 | 21,000, and 16,000 on its successor | 2 | Handshakes. One follower also answered 37,000 polls for the leader. |
 | HTTP/2, long polls, 64 mounts at a time | 1,000 | 3,700 | 0 | Waiting mounts filled the request budget, so commits could be refused. Their catch-up differences took 19% of the processor time. |
 | a bounded mount queue, and differences from followers while mounts wait | 1,500 | 10,500 | 15 | Every new leader received all waiting calls at once, and lost the next election. |
-| read turns, and a longer backoff on `busy` | 1,500 | 7,500 | 0 | 86,000 of 145,000 proposals were refusals. |
+| read slots, and a longer backoff on `busy` | 1,500 | 7,500 | 0 | 86,000 of 145,000 proposals were refusals. |
 | executors hold their own backlog (500 kB workspaces) | 1,500 | 2,600 | 0 | No refusal. |
 
 - **Long polls.** A call that waits asks followers who leads. They now answer when that changes, or after 2 s. In `BenchmarkFailover`, alternately and three times each, the longest interval without a commit was 72 to 124 ms before
   and 75 to 87 ms after for a killed leader, 418 to 441 and 407 to 439 ms for a paused one, and 422 to 434 and 403 to 435 ms for one cut off.
 - **Mounts wait, commits do not.** A mount is new work, and a commit ends work that is already paid for.
-- **Read turns.** Go has no goroutine priorities, and a limit in the handler comes after TLS and HTTP have been paid for. With over 256 requests in progress, a connection from an executor yields once after each read, and only two per core may do so
+- **Read slots.** Go has no goroutine priorities, and a limit in the handler comes after TLS and HTTP have been paid for. With over 256 requests in progress, a connection from an executor yields once after each read, and only two per core may do so
   at a time. Admission thus follows the speed of the run queue, and the rest stays in socket buffers.
 - **The backlog.** After a refusal or an attempt of 1 s, an executor sends two mounts at a time for 5 s.
 

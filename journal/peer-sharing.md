@@ -1,5 +1,7 @@
 # One relay chain per zone
 
+The chain and the rule for idle storage have since been replaced: see [fetch-scheduler.md](fetch-scheduler.md).
+
 150 runs that start on a cold 2 GB workspace would pull 300 GB from storage. The targets are that storage sends at most 3.3 times the
 compressed size, that an executor receives at most 1.1 times, and that on capped links the slowest mount takes at most 1.4 times size / bandwidth.
 

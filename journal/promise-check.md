@@ -145,3 +145,111 @@ The three interface checks passed on all four. The author of the fix started the
 | The fan-out bound allows 1 MiB per hedge. | Stricter: the default run had no upper bound, 1 MiB is the largest range read, and `-targets` allows nothing. |
 | The quorum test accepts 76 with `--timeout`. | Right. The call is additional, needs "no reply from executor", and must leave no mount. |
 | The others: no excused exits, no `internal`, nine nodes, larger commits, more edits. | Stricter. The benchmarks in `test/peers` were read only in part. |
+
+## Third check: mounts on demand, shared bases, early upload and concurrent appends
+
+A third model, which wrote none of the product's code, built a new black-box harness. Five storage nodes run with `--retention 3s`, `--seal-age 3s` and a `gc` loop,
+and four executors with caches of 200 MB, all on six cores. A fifth of the requests have timeouts of 5 to 200 ms. Faults come one at a time: `SIGKILL` and `SIGSTOP` of the leader,
+a minority, a majority, an executor or a device server; `SIGKILL` of the last two just after an incomplete mount returns; and an emptied executor.
+
+| promise | check |
+| --- | --- |
+| P1, P3, P4 | Six clients append to one file with `--merge union`, up to six times per mount, and some also increment a counter. Every mount has exactly the acknowledged lines, in generation order, and their increments. A plain append never conflicts. Generations have no gap, follow real time and agree with every `log`. |
+| P1, P2 | Four clients each own a lineage of workspaces, with an exact model of kinds, modes, link targets and content. They commit up to four times per mount, `fork`, `commit --to-fork`, `restore` and delete ancestors, also during a `fork`. |
+| early upload | A file of 2 to 4.5 MB stays closed for 0.5 to 2.5 s. It is then kept, truncated, replaced or patched, also through a mapping or with its time restored. |
+| P5, reads on demand | A mount that exits 75 leaves nothing. A read fails only if the device server was killed during that mount, and its commit is then `base_read_failed`. |
+| exit 3, 75, 76 | A refused line, generation or fork never appears. A repeat after 76 gives one result, which is applied once. |
+| the end of a run | `verify` is clean. An emptied executor mounts every workspace exactly, with its peers and two storage nodes killed. |
+
+| commit | seed | duration | faults | calls | trees compared (mounted incomplete) | appends saved / refused | forks, of both kinds | restores | deletions | large files | resolved after 76 | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7ff50a0 | 1 | 40 s | 13 | 1,538 | 127 (38) | 499 / 41 | 37 | 14 | 32 | 26 | 143 | 0 |
+| 7ff50a0 | 2 | 150 s | 50 | 9,897 | 661 (113) | 3,802 / 259 | 229 | 90 | 234 | 155 | 633 | 0 |
+| 4ed69b6 | 4 | 200 s | 59 | 11,435 | 841 (126) | 4,200 / 288 | 290 | 98 | 291 | 169 | 812 | 0 |
+| 05b98d7, one executor with the copy backend | 5 | 200 s | 65 | 11,944 | 820 (102) | 4,604 / 242 | 286 | 98 | 296 | 195 | 808 | 0 |
+| 32e3a27 | 6 | 120 s | 45 | 8,533 | 582 (116) | 3,326 / 194 | 184 | 68 | 186 | 131 | 519 | 0 |
+
+No read failed in the first run, so the kills after an incomplete mount were added for the others.
+At the end of seed 6, `cluster mounts` listed one mount that no client held. The harness does not check whether such a pin is released later.
+
+The harness can fail. Seed 3 ran a build whose collection prunes a tombstone above an inherited entry. A commit was refused, mounts of forks never succeeded, and `verify` failed:
+the manifest's digest kept the deleted files from appearing. The checker also reported each of four tampered records: a lost line, a refused line, two swapped lines and a stale mount.
+
+Not covered: partitions, power loss, full disks, clock steps, damaged files, emptied storage nodes, membership changes, upgrades, backup, `rebase`, `run`, `undelete`, modification times,
+read timeouts, expired leases, overload and workspaces above about 15 MB. An executor is emptied only while it has no mount.
+
+## Fourth check: long runs, calls without a mount, and power loss
+
+A fourth model, which wrote none of the product's code, built a new black-box harness. It runs five storage nodes and four executors with caches of 200 MB,
+a retention of 30 or 60 s, erasure coding after 5 s and a `gc` loop. Each executor has about 14 clients, and 15% of most requests have timeouts of 3 to 300 ms.
+
+Every attempt has its own message, and the clients record the edits that it would save. The checker replays those in generation order, and compares each answer with the result.
+No ordering uses a clock: clients exchange the highest generation that any call has returned, and each call records the one that was known before it began.
+A clock only bounds waits, and says whether the retention may have passed. Any unexpected error code, or a node that exits by itself, is a violation.
+
+| promise | check |
+| --- | --- |
+| P1, P2 | Each mount, rebase, `ls` and `cat` equals the replay, and is no older than an earlier answer. At the end `verify` is clean. On one machine an emptied executor then reads the shared workspaces, without its peers and two storage nodes. |
+| P3 | No accepted commit, `put` or rebase overwrites a later change, replaces a changed directory or ignores `--require-head`. Each conflict has a cause, and leaves the mount as it was. A counter under `run --retries` equals its generation. |
+| P4, `watch` | Each generation has one commit. `log` and `watch` agree on it, and `watch` gives each one once, in order, with the right changes. |
+| P5, exit 75 and 76 | A failed mount leaves nothing, a refused attempt never appears, and a repeat is applied once. |
+| `commit --path` | It saves exactly that path, and `status` lists the rest. |
+| `rebase --live` | The mount equals the head plus its changes. On one machine a process in the cgroup never sees two files of one commit differ, also when the executor is killed during the freeze. |
+| checkpoints, TTLs | A resumed mount equals the original, with an excluded file, on any executor. A checkpointed append is committed once. No checkpoint is lost, and an expired mount leaves one. |
+| Git | Concurrent commits to distinct branches never conflict. Each mount has exactly the saved refs and a clean `git status`, and `git fsck --full` passes. |
+| `--max-bytes`, `purge` | No generation grows past the limit, and each refusal has a cause. A mounted generation is not purged, a purged one is unreadable, and `remaining` becomes empty. On one machine no data directory then has the secret, while the search does find files that were kept. |
+| reads on demand | A read fails only after a kill of the device server, and that mount cannot commit. |
+| a reboot | A mount's synced, uncommitted change returns and commits, also in a mount that was made a moment before. |
+
+### Results
+
+On one machine each node has a network namespace, and one executor has the copy backend. The faults are kills, pauses and `SIGTERM` of up to all nodes, emptied and older storage disks,
+an emptied executor, and partitions, also one-way. Some kills of an executor or a device server wait for an incomplete mount or a freeze.
+
+The separate machines are nine VMs of 2 cores, installed from the Debian package by `docs/deployment.md`, without systemd. A power loss kills every process, clients included, and drops the unsynced writes in the data directory.
+It hits one machine, all of one role, or all nine. The kernel does not restart, so an executor's mounts end with its mount namespace, which may flush its volumes first.
+
+| where | commit | duration | faults | calls | generations | trees compared | resolved after 76 | reports |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| one machine | 404d26b | 150 s | 28 | 16,502 | 2,323 | 3,838 | 301 | none |
+| one machine | 30ab8aa | 240 s | 37 | 21,408 | 3,050 | 4,737 | 385 | none |
+| one machine | 30ab8aa | 300 s | 53 | 39,466 | 5,303 | 8,307 | 584 | finding 1 |
+| one machine | f503501 | 300 s | 63 | 76,504 | 12,934 | 19,190 | 1,128 | none |
+| separate | 30ab8aa | 280 s | 20 power losses, 15 partitions | 48,792 | 7,553 | 12,283 | 881 | none |
+| separate | 30ab8aa | 250 s | 19 power losses, 15 partitions | 42,412 | 5,901 | 9,754 | 636 | finding 2, and the boot ID |
+| separate | 30ab8aa | 100 s | 14 power losses | 14,347 | 1,869 | 3,426 | 172 | none |
+
+The last column is the verdict of the corrected checker (below). One earlier run of 120 s, which exposed the first errors of the harness, recorded too little to be checked again. No run lost or misreported a commit.
+
+| deliberate bug | report, within 30 s |
+| --- | --- |
+| no conflict check for existing files | stale changes are accepted, and the counter loses increments |
+| reads skip the quorum round | stale `log`, `ls`, `cat` and rebase |
+| the cgroup is not frozen | a process sees part of a live rebase |
+| a checkpoint's committed copies are not checked | a line is committed twice |
+| `--max-bytes` is not checked | the limit is exceeded |
+| the Raft log is not synced, with one power loss | 87 answers give a generation a second commit, and 46 checkpoints are lost |
+
+### Findings
+
+1. **One small mount can hold the whole cache.** A mount holds all of its workspace's current segments, dead ones too, and compaction spares the last minute's chunks. With a workspace of 14 MB whose large files were replaced continually, one mount filled the 200 MB.
+   Its rebase, and mounts of other workspaces, gave `no_space` for 200 s, until it ended. `docs/cache.md` allows that, and it is not fixed. The harness now follows the error's advice and unmounts, which happened 8 times in the next run.
+2. **After a reboot, a mount that has no room in the cache is an empty directory** until a later attempt succeeds, here within a second. Its changes are kept. The manual did not say so, and now does. The harness now waits if `mounts` reports it.
+3. **An exit 75 said both "nothing was changed" and "the request may have been applied".** The second part described a pin. Fixed.
+4. Two comments of the packaged `storage.toml` were outdated. The steps of `docs/deployment.md` worked as written.
+
+These reports were the harness's errors, and it was corrected:
+
+- It counted link targets in `total_bytes`, and expected an expired mount's checkpoint to outlast the retention.
+- It refused conflict lists that also name an appended file, or the entries of a replaced directory.
+- It refused a new directory that others had created, deleted and created again, and the deletion of one in which others had added a file and removed it again. Neither overwrites anything.
+- It had no author for a generation whose client lost power and whose `log` entry was collected. The only possible attempt matched all later mounts, and the harness now reads `log` after each restart.
+- Its reboot kept the kernel's boot ID, so six mounts gave `base_read_failed`, as after a killed device server. With a new boot ID, all 93 mounts of the last run committed.
+
+Not covered: full disks, clock steps, damaged files, membership changes, upgrades, backup, `restore`, mount sockets, the Go and Python clients, modification times, `text` and `json` merges,
+files that are open for writing, read timeouts, expired leases and workspaces above about 15 MB. The separate machines ran neither `run` under faults nor the copy backend.
+
+### The repeat after the last fix
+
+At 8b30306 the unchanged harness found no violation: 40,399 calls under 23 power losses and 15 partitions on nine machines, and 36,334 calls under 42 faults on one.
+Its reviewer judged that waiting for a recovery (finding 2) accepts a violation of P2 and P5, since the directory is empty meanwhile. That case did not occur in the repeat, and is open.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A rerun waits for a turn on an open stream, calls the user's function, and cleans up after errors and cancellation. None of that may be
+A rerun waits for a reservation on an open stream, calls the user's function, and cleans up after errors and cancellation. None of that may be
 written twice, for blocking code and for asyncio. So an operation is a generator that receives each step's result or exception. Each client
 supplies only two things: how to wait for a socket, and how to call the function.
 
@@ -34,3 +34,14 @@ On a quiet one, replacing it gains 0.5 ms in blocking code and 1 ms with asyncio
 Connecting to a Unix socket needs no round trip, and the figures include it. Without a pool, the client is safe after a fork, and never writes to a connection
 that a restarted executor has left. A request counts as sent only once all of it is written, so fewer failures are `outcome_unknown`.
 The timeout now bounds the whole call; httpx applied it to each read.
+
+## What is still written by hand
+
+Connect's framing is a five-byte header and a final message, about 20 lines here. An error's detail is binary Protocol Buffers even for a JSON client, and about 35 lines decode it.
+
+| library | would replace | why not |
+| --- | --- | --- |
+| `connectrpc` | both, and h11 | Not tried: it is not on conda-forge, from which CI takes its Python packages. It has a blocking and an asyncio client, where this one has one generator for both. |
+| `protobuf` 7.35 | the 35 lines | A native dependency whose version must suit generated code, in the caller's environment. Importing its runtime and JSON support took 29 to 38 ms of CPU. |
+
+Try `connectrpc` again once it can be tested. It must reach a Unix socket, and say whether a failed request was sent, which separates `unavailable` from `outcome_unknown`.

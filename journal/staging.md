@@ -12,7 +12,7 @@ bounded entries, become visible at once, and not starve while small commits keep
    two creations of one directory merge. The digest, the entry count and the parent's child count must count that directory
    once. A correction per pair of stages subtracts it twice when three stages create it, so exact totals need an accumulator
    per *set* of stages, in the workspace and in every directory summary.
-4. **Let only one stage per workspace have rows, with the sender holding that turn.** Simple, but a paused executor keeps the turn.
+4. **Let only one stage per workspace have rows, with the sender holding that lock.** Simple, but a paused executor keeps the lock.
 5. **Store batches as they are, and queue the stages once they are complete** (chosen). Only the first in the queue gets rows.
    Everything that it needs is in the state, so any queued commit's entries advance it, and record its result. Stages never meet
    each other, and a paused sender delays nobody. The price is that a batch is written twice and takes two entries.

@@ -97,6 +97,71 @@ To rule out a regression it alternated with the build of the table: 84 and 94 ms
 So the target is met on a quiet host and has no margin. The aim of twice the rate is not: a run still costs 30 to 40 ms of processor time, about 5% less than before, and at 200 runs a second there are 190 to 350 reruns
 per 1,000 runs. The next costs are the state's compactions, which write each inline chunk several times, and the thread wake-ups of each message.
 
+## Overload and size limits
+
+With a volume for each mount ([size-limits.md](size-limits.md)), 222 runs a second on 8 cores became a collapse with a p99 of a minute. That rate needs nearly all of the processor time even without volumes, and two things made a backlog grow:
+
+- A mount pinned its generation and then waited for one of the executor's 64 slots. Its run started on an outdated tree, conflicted and ran again. Now it waits first.
+- Each unmount started a rebalance, which rewrote a sysfs setting of every volume under the pool's mutex, and each capture opened two more. The three files now stay open,
+  shares from 2 GiB on are rounded down to 256 MiB, and a reused volume starts a rebalance only when the disk is short.
+
+`snapws bench play --rate 222 --duration 20s --warmup 5s --workspaces 50 --mean-size 5MB --run-time 1s`, alternating, pinned to 8 of 32 quiet cores. Kernel threads were not pinned, which favors volumes.
+
+| | p99, ms | storage, ms a run | executors | machine |
+| --- | --- | --- | --- | --- |
+| commit 1e12859 | 1,345, 158, 107 | 12.3, 11.4, 11.1 | 12.5, 10.7, 10.1 | 32.3, 28.1, 26.5 |
+| with volumes and both changes | 198, 301, 202 | 12.2, 12.0, 11.4 | 12.2, 13.3, 12.3 | 33.9, 35.0, 32.6 |
+
+Pinned to 7 cores, for 15 s, the build with volumes gave a p99 of 24,637, 679 and 5,922 ms before the changes and 397, 710 and 231 after. The machine's time was 61.5, 32.2 and 37.9 ms a run, and then 32.3, 31.2 and 31.8.
+
+On 8 cores that other jobs also used, 180 runs a second were an overload before and after the changes. Reruns fell from 460 and 470 per 1,000 runs to 288 and 232, and the p99 from 14.2 and 17.2 s to 13.1 and 12.8. The changes were not timed separately.
+
+A run still costs a fifth more than at 1e12859, and the aim was half as much. A profile puts most of the difference in the volume: its loop and journal threads, which serve the sync of each unmount and the discards after it, and deleting the run's files.
+Avoiding that sync needs `volatile`, and without discards the shares would undercount what a volume has yet to write. Neither was tried.
+
+## A second profile
+
+The next guess was the volume. A profile of all processes and kernel threads at 150 runs a second had 21,850 samples: executors 40%, storage 31%, the load 14%, kernel threads 14%.
+
+| share of all samples | |
+| --- | --- |
+| the Go runtime's scheduler and monitor thread, in the nodes | 9% |
+| receiving, syncing and acknowledging log entries, without apply | 9% |
+| `recently_deleted`: ext4 without a journal allocating the mount point, the private directory and the layer's image | 8% |
+| apply on five nodes, mostly cache misses in the memtable's skip list | 8% |
+| loop, journal and block threads | 8% |
+
+Each candidate then ran alone, at 200 runs a second for 6 s, pinned to 8 of 32 quiet cores. The figures are ms of processor time for a run, in two trials. The unchanged build's first trial was disturbed, at 45.2.
+
+| | storage | executors | machine | verdict |
+| --- | --- | --- | --- | --- |
+| unchanged, second trial | 12.0 | 14.7 | 35.6 | |
+| **timer slack of 500 µs**, here for the monitor thread alone | 11.2, 10.2 | 12.6, 12.8 | 33.6, 31.6 | kept |
+| **entries batched for followers outside the quorum** | 10.9, 10.9 | 14.6, 14.5 | 34.3, 34.1 | kept |
+| private directories reused instead of deleted | 13.3, 12.5 | 13.9, 14.1 | 36.9, 35.8 | removed |
+| volumes without `discard` | 12.4, 12.1 | 14.2, 14.9 | 34.6, 35.3 | removed |
+| and with buffered loop devices | 12.1, 12.5 | 12.3, 14.9 | 31.6, 36.2 | removed |
+| `volatile` overlays, as a bound for the unmount's sync (one trial) | 12.5 | 15.3 | 34.3 | removed |
+
+The machine's time beyond the processes, which is kernel threads, was 3.5 ms unchanged, 2.5 and 2.8 without `discard`, and 0.9 with `volatile`.
+So the unmount's sync costs under a tenth of a run, and only ignoring a run's `fsync` removes it. Without `discard`, a volume's share would undercount what it has yet to write, for a gain of under 1 ms.
+
+- **Timer slack.** The runtime's monitor thread wakes at the first system call of an idle process, and then polls every 20 µs. The slack saves about 45 of 210 context switches a run in storage, and as many in the executors.
+  A process cannot name that thread, so all threads get it. A lone small commit took 3.2, 3.3 and 3.3 ms with 50 µs, and 3.0, 3.0 and 3.4 with 1 ms.
+- **Batching.** From four entries in a tick of 25 ms on, a follower that the last commit did not need gets one append for each tick. The price is that a stall of a follower in the quorum delays commits by up to one tick, once.
+
+`snapws bench play --rate 222 --duration 12s --warmup 2s --run-time 1s`, alternately, pinned to 8 of 32 quiet cores. Kernel threads were not pinned, which favors volumes. No answer was wrong.
+
+| ms for a run | storage | executors | machine | p99 of light runs |
+| --- | --- | --- | --- | --- |
+| commit 1e12859 | 12.1, 10.4, 10.3 | 11.4, 10.2, 9.3 | 29.8, 25.8, 24.6 | not recorded |
+| now | 9.6, 8.9, 8.9 | 11.9, 12.2, 11.0 | 30.9, 30.0, 28.4 | 102, 87, 68 |
+
+At 250, 275 and 300 runs a second, one run of 10 s each, the p99 was 169, 217 and 396 ms, and every run was saved. At 27 ms a run, eight cores saturate near 300.
+
+**Half the processor time is missed.** The nodes cost what they did at 1e12859, and the machine 4 to 16% more, for the volumes. No item of the profile reaches a tenth.
+What could halve it is another design: a mount without a log entry, or without a file system of its own.
+
 ## Idle memory
 
 Layers held their manifests for ten minutes, outside the cache's memory budget. The bound for a quiet executor dropped them after 20 to 30 s, but the collection that returns memory had run at 15 s.

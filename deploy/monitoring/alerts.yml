@@ -18,6 +18,10 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Storage node {{ $labels.instance }} is down or has not caught up."}
+      - alert: SnapwsStateDiverged
+        expr: snapws_consensus_is_diverged{job="snapws-storage"} == 1 or increase(snapws_consensus_state_checks_total{result="no_majority"}[3h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "The state of storage node {{ $labels.instance }} differs from that of the others."}
       - alert: SnapwsFrequentElections
         expr: max(delta(snapws_consensus_term[15m])) > 30
         labels: {severity: ticket}
@@ -49,12 +53,18 @@ groups:
       - alert: SnapwsRequestsFailing
         expr: >
           sum(rate(snapws_executor_request_seconds_count{code=~"internal|unavailable|outcome_unknown|no_space"}[5m]))
-          / sum(rate(snapws_executor_request_seconds_count[5m])) > 0.01
+          / sum(rate(snapws_executor_request_seconds_count{code!="canceled"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Over 1% of client calls fail."}
+      - alert: SnapwsHandlerPanicked
+        expr: increase(snapws_handler_panics_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A request handler on {{ $labels.instance }} panicked."}
       - alert: SnapwsManyConflicts
-        expr: sum(rate(snapws_executor_request_seconds_count{method="Commit",code="conflict"}[15m])) / sum(rate(snapws_executor_request_seconds_count{method="Commit"}[15m])) > 0.2
+        expr: >
+          sum(rate(snapws_executor_request_seconds_count{method="Commit",code="conflict"}[15m]))
+          / sum(rate(snapws_executor_request_seconds_count{method="Commit",code!="canceled"}[15m])) > 0.2
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Over 20% of commits end in a conflict."}
@@ -63,8 +73,31 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Executor {{ $labels.instance }} is down, and its mounts cannot commit."}
-      - alert: SnapwsCertificateExpiring
-        expr: snapws_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+      - alert: SnapwsExecutorDiskLow
+        expr: >
+          snapws_executor_disk_free_bytes / snapws_executor_disk_size_bytes < 0.1
+          or snapws_executor_disk_free_inodes / snapws_executor_disk_inodes < 0.1
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "The certificate of {{ $labels.instance }} expires within three weeks."}
+        annotations: {summary: "Executor {{ $labels.instance }} has under 10% of its disk or its inodes free."}
+      - alert: SnapwsSlowMounts
+        expr: histogram_quantile(0.9, sum by (le) (rate(snapws_executor_request_seconds_bucket{method="Mount",code="ok"}[10m]))) > 2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The p90 of a mount is {{ $value }} s."}
+      - alert: SnapwsOldMount
+        expr: snapws_oldest_mount_age_seconds > 3 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Executor {{ $labels.instance }} has a mount that is over three days old, and pins its generation."}
+      - alert: SnapwsIdentityDuplicated
+        expr: snapws_identity_is_duplicated == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Another executor uses the identity of {{ $labels.instance }}."}
+      - alert: SnapwsCertificateExpiring
+        expr: >
+          snapws_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+          unless snapws_certificate_expiry_timestamp_seconds - time() > (snapws_certificate_expiry_timestamp_seconds - snapws_certificate_start_timestamp_seconds) / 5
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within three weeks, and in the last fifth of its validity."}

@@ -38,7 +38,7 @@ func incrementConcurrently(ctx context.Context, socket, workspace string) error 
 	var group errgroup.Group
 	for range runCount {
 		group.Go(func() error {
-			// After a conflict, Run waits for its turn and calls the function again on a new snapshot.
+			// After a conflict, Run waits for a reservation and calls the function again on a new snapshot.
 			result, err := executor.Run(ctx, workspace, client.RunOptions{Retries: 3}, incrementCounter)
 			if err != nil {
 				return fmt.Errorf("run (kept mount %q): %w", result.KeptPath, err)

@@ -27,6 +27,7 @@ const (
 	UncommittedChanges Code = "uncommitted_changes"
 	BaseExpired        Code = "base_expired"
 	BaseDamaged        Code = "base_damaged"
+	BaseReadFailed     Code = "base_read_failed"
 	CommandFailed      Code = "command_failed"
 	Internal           Code = "internal"
 	Usage              Code = "usage"
@@ -56,6 +57,7 @@ var connectCodes = map[Code]connect.Code{
 	UncommittedChanges: connect.CodeFailedPrecondition,
 	BaseExpired:        connect.CodeFailedPrecondition,
 	BaseDamaged:        connect.CodeDataLoss,
+	BaseReadFailed:     connect.CodeFailedPrecondition,
 	Internal:           connect.CodeInternal,
 	Conflict:           connect.CodeAborted,
 	Unavailable:        connect.CodeUnavailable,

@@ -6,14 +6,16 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/quillfern/snapws/internal/admin/backup"
+	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/admin/provision"
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/backup"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/objectstore"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 )
 
 func (a *app) newBackupCommand() *cobra.Command {
-	return newGroupCommand("backup", "Back up the cluster to a directory or an S3-compatible store", a.newBackupCreateCommand(), a.newBackupListCommand())
+	return newGroupCommand("backup", "Back up the cluster to a directory or an S3-compatible store",
+		a.newBackupCreateCommand(), a.newBackupListCommand(), a.newBackupVerifyCommand())
 }
 
 func (a *app) newBackupCreateCommand() *cobra.Command {
@@ -22,15 +24,19 @@ func (a *app) newBackupCreateCommand() *cobra.Command {
 	command := a.newCommand("create LOCATION", `Back up every workspace as of one instant, while the cluster runs
 
 Only what earlier backups in LOCATION lack is copied. LOCATION is a directory, or
-s3://BUCKET/PREFIX with AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
-set. To restore, give the backup's name to 'cluster init' or 'dev up' as --backup.`,
+s3://BUCKET/PREFIX with AWS_ENDPOINT_URL set, and keys in the environment or the shared
+credentials file. To restore, give the backup's name to 'cluster init' or 'dev up' as --backup.`,
 		"snapws backup create /mnt/backups/snapws --keep 14\nsnapws backup create s3://backups/snapws --identity-dir ./storage-0",
 		func(ctx context.Context, arguments []string) error {
 			self, err := identity.Load(identityDirectory)
 			if err != nil {
 				return apierror.New(apierror.InvalidArgument, "%w", err)
 			}
-			store, err := objectstore.Open(arguments[0])
+			owner, err := provision.GetOwner(identityDirectory)
+			if err != nil {
+				return err
+			}
+			store, err := objectstore.OpenForOwner(arguments[0], owner.UserID)
 			if err != nil {
 				return err
 			}
@@ -38,8 +44,15 @@ set. To restore, give the backup's name to 'cluster init' or 'dev up' as --backu
 			if err != nil {
 				return err
 			}
+			if count := len(summary.DamagedPacks); count > 0 {
+				return &partialFailure{apierror.New(apierror.NotFound, "backup %s lacks the unreadable chunks of %d pack(s) of which storage has no intact copy; "+
+					"'snapws verify' lists the affected files", summary.Name, count), summary}
+			}
 			return a.printResult(summary, func(out *textWriter) {
 				out.printLine("Created backup %s (%s written)", summary.Name, humanize.Bytes(uint64(summary.WrittenBytes)))
+				if count := len(summary.LostPacks); count > 0 {
+					out.printLine("It lacks %d pack(s) that the cluster has lost. 'snapws verify' lists the affected files.", count)
+				}
 			})
 		})
 	command.Flags().StringVar(&identityDirectory, "identity-dir", "/etc/snapws/storage", "a storage node's identity `directory`")
@@ -63,5 +76,32 @@ func (a *app) newBackupListCommand() *cobra.Command {
 					out.printLine("%s", name)
 				}
 			})
+		})
+}
+
+func (a *app) newBackupVerifyCommand() *cobra.Command {
+	return a.newCommand("verify LOCATION", `Read every object of every backup, and check its hashes
+
+It needs no cluster, and exits 1 if it finds a problem. Delete a damaged object from
+LOCATION, and the next backup copies its content again.`, "snapws backup verify /mnt/backups/snapws",
+		func(ctx context.Context, arguments []string) error {
+			store, err := objectstore.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			report, err := backup.Verify(ctx, store)
+			if err != nil {
+				return err
+			}
+			err = a.printResult(report, func(out *textWriter) {
+				for _, problem := range report.Problems {
+					out.printLine("%s", problem)
+				}
+				out.printLine("Backups: %d. Objects: %d. Problems found: %d", len(report.Backups), report.ObjectCount, len(report.Problems))
+			})
+			if err == nil && !report.IsIntact {
+				return errReported
+			}
+			return err
 		})
 }

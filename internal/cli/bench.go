@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench"
-	"github.com/quillfern/snapws/internal/devcluster"
+	"github.com/quillfern/snapws/internal/dev/bench"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
 )
 
 // benchOptions holds the flags of bench and its subcommands.
@@ -26,6 +26,7 @@ type benchOptions struct {
 	target           bench.Target
 	shard            bench.Shard
 	clusterDirectory string
+	corpusDirectory  string
 	sockets          map[string]string
 }
 
@@ -53,7 +54,7 @@ snapws bench --dir /tmp/cluster --rate 111 --workspaces 500 --mean-size 2MB --du
 				}
 				defer func() { err = errors.Join(err, removeCluster()) }()
 			}
-			if err := a.connectBench(options); err != nil {
+			if err := a.connectBench(ctx, options); err != nil {
 				return err
 			}
 			if err := bench.CreateWorkspaces(ctx, options.traffic, options.target, options.shard); err != nil {
@@ -72,7 +73,7 @@ snapws bench --dir /tmp/cluster --rate 111 --workspaces 500 --mean-size 2MB --du
 	flags.IntVar(&local.ExecutorCount, "executors", devcluster.DefaultNodeCount, "executors of the temporary cluster")
 	flags.StringArrayVar(&local.StorageFlags, "storage-flag", nil, "pass `FLAG` to the temporary cluster's storage nodes (repeatable)")
 	flags.StringArrayVar(&local.ExecutorFlags, "executor-flag", nil, "pass `FLAG` to the temporary cluster's executors (repeatable)")
-	command.AddCommand(a.newBenchSetupCommand(), a.newBenchPlayCommand(), a.newBenchReportCommand())
+	command.AddCommand(a.newBenchSetupCommand(), a.newBenchPlayCommand(), a.newBenchReportCommand(), a.newBenchTraceCommand())
 	return command
 }
 
@@ -100,24 +101,36 @@ func (a *app) newShardCommand(usage, description, example string, run func(conte
 		if err := options.traffic.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
-		if err := a.connectBench(options); err != nil {
+		if err := a.connectBench(ctx, options); err != nil {
 			return err
 		}
 		return run(ctx, options, arguments)
 	})
 	options.addTrafficFlags(command)
 	options.addTargetFlags(command.Flags())
-	command.Flags().Func("shard", "this process's part, as `INDEX/COUNT` (default 0/1)", func(text string) error {
+	addShardFlag(command.Flags(), &options.shard, "this process's part")
+	return command
+}
+
+func addShardFlag(flags *pflag.FlagSet, shard *bench.Shard, description string) {
+	flags.Func("shard", description+", as `INDEX/COUNT` (default 0/1)", func(text string) error {
 		indexText, countText, _ := strings.Cut(text, "/")
 		index, indexErr := strconv.Atoi(indexText)
 		count, countErr := strconv.Atoi(countText)
 		if indexErr != nil || countErr != nil || index < 0 || index >= count {
 			return errors.New("expected INDEX/COUNT, with INDEX from 0 to COUNT-1")
 		}
-		options.shard = bench.Shard{Index: index, Count: count}
+		*shard = bench.Shard{Index: index, Count: count}
 		return nil
 	})
-	return command
+}
+
+func (a *app) newBenchTraceCommand() *cobra.Command {
+	return a.newShardCommand("trace", "List the runs of the trace as JSON Lines, so that another system can play them",
+		"snapws bench trace --shard 0/24 --placement random",
+		func(_ context.Context, options *benchOptions, _ []string) error {
+			return options.traffic.WriteTrace(os.Stdout, options.shard.Count)
+		})
 }
 
 func (a *app) newBenchSetupCommand() *cobra.Command {
@@ -171,12 +184,13 @@ func (a *app) newBenchReportCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err := a.connectBench(options); err != nil {
+			if err := a.connectBench(ctx, options); err != nil {
 				return err
 			}
 			return a.printBenchReport(ctx, options.target, records)
 		})
 	options.addTargetFlags(command.Flags())
+	addShardFlag(command.Flags(), &options.target.CheckedShard, "check only this part of the workspaces")
 	return command
 }
 
@@ -191,12 +205,21 @@ func (o *benchOptions) addTrafficFlags(command *cobra.Command) {
 	flags.DurationVar(&traffic.MeanRunTime, "run-time", 2*time.Second, "mean time between a run's first read and its writes")
 	flags.DurationVar(&traffic.Warmup, "warmup", 5*time.Second, "time before the measured period")
 	flags.DurationVar(&traffic.Duration, "duration", 30*time.Second, "length of the measured period")
-	flags.BoolVar(&traffic.Lazy, "lazy", false, "use lazy mounts")
-	addChoiceFlag(command, &traffic.Placement, "placement", "how runs are assigned to executors (default locate)", string(bench.PlaceLocate), string(bench.PlaceRandom))
+	flags.BoolVar(&traffic.Lazy, "lazy", false, "the default: mount on demand")
+	flags.BoolVar(&traffic.Complete, "complete", false, "use complete mounts")
+	flags.DurationVar(&traffic.StepGap, "step-gap", time.Second, "time between the steps of a run's reads, in the agent profile")
+	flags.Float64Var(&traffic.ForkShare, "fork-share", 0, "share of the workspaces that are forks of a template")
+	flags.IntVar(&traffic.TemplateCount, "templates", 10, "number of templates, with --fork-share")
+	addChoiceFlag(command, &traffic.Profile, "profile",
+		"what workspaces hold and how runs read them (default reference)", string(bench.ProfileReference), string(bench.ProfileAgent))
+	addChoiceFlag(command, &traffic.Placement, "placement",
+		"how runs are assigned to executors (default locate)", string(bench.PlaceLocate), string(bench.PlaceRandom))
 }
 
 func (o *benchOptions) addTargetFlags(flags *pflag.FlagSet) {
 	addNameFlag(flags, &o.clusterDirectory, "dir", "use the development cluster in this `directory`")
+	addNameFlag(flags, &o.corpusDirectory, "corpus", "derive the agent profile's workspaces from the Git repositories in this `directory`")
+	flags.StringSliceVar(&o.target.ShardAddresses, "shard-addresses", nil, "every shard's UDP `HOST:PORT`, in order, for the check that no mount is stale")
 	flags.StringToStringVar(&o.sockets, "executor", nil, "use this machine's executor `NAME=SOCKET` (repeatable)")
 	flags.StringArrayVar(&o.target.StorageMetricsURLs, "storage-metrics", nil, "sample a storage node's memory from `URL` (repeatable)")
 	flags.StringArrayVar(&o.target.ExecutorMetricsURLs, "executor-metrics", nil, "sample an executor's memory and fetched bytes from `URL` (repeatable)")
@@ -204,8 +227,13 @@ func (o *benchOptions) addTargetFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.target.RetryTimeout, "retry-timeout", time.Minute, "how long a run retries a mount or commit")
 }
 
-func (a *app) connectBench(options *benchOptions) error {
+func (a *app) connectBench(ctx context.Context, options *benchOptions) (err error) {
 	target := &options.target
+	if options.corpusDirectory != "" {
+		if target.Corpus, err = bench.LoadCorpus(ctx, options.corpusDirectory); err != nil {
+			return newUsageError("--corpus: %w", err)
+		}
+	}
 	if target.RetryTimeout <= 0 {
 		return newUsageError("--retry-timeout is %s, expected a positive duration", target.RetryTimeout)
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/runner"
+	"github.com/quillfern/snapws/internal/executor/runner"
 )
 
 // app holds the global flags and the output state of one invocation.
@@ -97,11 +97,14 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 		root.AddCommand(commands...)
 	}
 	addGroup("Runs and mounts", a.newRunCommand(), a.newMountCommand(), a.newStatusCommand(), a.newCommitCommand(),
-		a.newRebaseCommand(), a.newUnmountCommand(), a.newMountsCommand())
+		a.newRebaseCommand(), a.newCheckpointCommand(), a.newRenewCommand(), a.newUnmountCommand(), a.newMountsCommand())
 	addGroup("Workspaces", a.newCreateCommand(), a.newImportCommand(), a.newListCommand(), a.newForkCommand(), a.newDeleteCommand(), a.newUndeleteCommand(),
-		a.newConfigCommand(), a.newPrefetchCommand(), a.newLocateCommand())
-	addGroup("History", a.newLogCommand(), a.newDiffCommand(), a.newRestoreCommand(), a.newTagCommand(), a.newExportCommand())
-	addGroup("Operations", a.newStorageCommand(), a.newExecutorCommand(), a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand(), a.newDoctorCommand(),
+		a.newConfigCommand(), a.newUsageCommand(), a.newPrefetchCommand(), a.newLocateCommand())
+	addGroup("Files without a mount", a.newLsCommand(), a.newCatCommand(), a.newPutCommand())
+	addGroup("History", a.newLogCommand(), a.newDiffCommand(), a.newWatchCommand(),
+		a.newRestoreCommand(), a.newTagCommand(), a.newPurgeCommand(), a.newExportCommand())
+	addGroup("Operations", a.newStorageCommand(), a.newExecutorCommand(), a.newDeviceServerCommand(),
+		a.newClusterCommand(), a.newGCCommand(), a.newVerifyCommand(), a.newDoctorCommand(),
 		a.newDrainCommand(), a.newCleanupCommand(), a.newBackupCommand())
 	addGroup("Development", a.newDevCommand(), a.newDemoCommand(), a.newBenchCommand())
 	root.AddCommand(a.newVersionCommand())

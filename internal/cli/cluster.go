@@ -11,16 +11,18 @@ import (
 )
 
 func (a *app) newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand(), a.newClusterContentionCommand(),
+	return newGroupCommand("cluster",
+		"Inspect, create and change a cluster", a.newClusterStatusCommand(), a.newClusterMountsCommand(), a.newClusterContentionCommand(),
 		a.newClusterInitCommand(), a.newClusterBootstrapCommand(), a.newClusterIssueCommand(), a.newClusterRenewCommand(),
-		a.newClusterRotateCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterDeclareLostCommand())
+		a.newClusterRotateCommand(), a.newClusterAddCommand(), a.newClusterRemoveCommand(), a.newClusterRevokeCommand(), a.newClusterDeclareLostCommand())
 }
 
 func (a *app) newClusterStatusCommand() *cobra.Command {
 	return a.newClientCommand("status", `Show the leader and the state of each storage node
 
 A node is ready once its log and packs are caught up, and otherwise recovering or
-unreachable. The command needs no quorum.`, "snapws cluster status",
+unreachable. It is diverged if its state differs from that of a majority.
+The command needs no quorum.`, "snapws cluster status",
 		func(ctx context.Context, executor *client.Client, _ []string) error {
 			status, err := executor.GetClusterStatus(ctx)
 			if err != nil {
@@ -28,9 +30,11 @@ unreachable. The command needs no quorum.`, "snapws cluster status",
 			}
 			return a.printResult(status, func(out *textWriter) {
 				out.printLine("Leader: %s", cmp.Or(status.Leader, "none"))
-				out.printLine("NAME\tZONE\tSTATE\tMEMBERSHIP\tADDRESS\tAPPLIED")
+				out.printLine("Format version: %d", status.FormatVersion)
+				out.printLine("NAME\tZONE\tSTATE\tMEMBERSHIP\tADDRESS\tAPPLIED\tSUPPORTS")
 				for _, node := range status.Nodes {
-					out.printLine("%s\t%s\t%s\t%s\t%s\t%d", node.Name, node.Zone, node.State, node.Membership, node.Address, node.AppliedIndex)
+					out.printLine("%s\t%s\t%s\t%s\t%s\t%d\t%d",
+						node.Name, node.Zone, node.State, node.Membership, node.Address, node.AppliedIndex, node.SupportedFormatVersion)
 				}
 			})
 		})

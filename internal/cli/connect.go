@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/devcluster"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
 )
 
 // systemSocket is where a packaged executor listens.
@@ -34,7 +34,9 @@ func pathExists(path string) bool {
 }
 
 // newClientCommand is newCommand for a command that talks to an executor. It shows progress on a terminal.
-func (a *app) newClientCommand(usage, description, example string, run func(ctx context.Context, executor *client.Client, arguments []string) error) *cobra.Command {
+func (a *app) newClientCommand(
+	usage, description, example string, run func(ctx context.Context, executor *client.Client, arguments []string) error,
+) *cobra.Command {
 	return a.newCommand(usage, description, example, func(ctx context.Context, arguments []string) error {
 		if !a.json && isTerminal(os.Stderr) {
 			ctx = client.WithProgress(ctx, a.progress.update)

@@ -13,8 +13,12 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
-	"github.com/quillfern/snapws/internal/pidfile"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
+	"github.com/quillfern/snapws/internal/platform/pidfile"
 )
 
 const settingsHelp = `
@@ -25,7 +29,8 @@ overrides the file. SIGTERM stops the node. Logs go to standard error.`
 
 // nodeSettings points to the fields that the configuration of every kind of node has.
 type nodeSettings struct {
-	dataDirectory, identityDirectory, listenAddress, metricsAddress *string
+	dataDirectory, identityDirectory, listenAddress *string
+	metrics                                         *transport.MetricsConfig
 }
 
 // newNodeCommand returns a command that runs a node in the foreground.
@@ -40,7 +45,7 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 		if err := applyConfigFile(command.Flags(), configPath); err != nil {
 			return err
 		}
-		if *settings.dataDirectory == "" || *settings.identityDirectory == "" {
+		if *settings.dataDirectory == "" || *settings.identityDirectory == "" && !command.Flags().Changed("cert-file") {
 			return newUsageError("--data-dir and --identity-dir are required")
 		}
 		options := &slog.HandlerOptions{Level: logLevel}
@@ -55,6 +60,8 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 			}
 		}
 		slog.Info("starting", "role", name, "version", getVersion(), "pid", os.Getpid())
+		memorylimit.Apply()
+		raiseTimerSlack()
 		if err := restartWhileDiskIsFull(ctx, run); err != nil && (ctx.Err() == nil || !errors.Is(err, ctx.Err()) && !errors.Is(err, context.Cause(ctx))) {
 			return err
 		}
@@ -66,7 +73,8 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 	flags.StringVar(settings.dataDirectory, "data-dir", "", "`directory` of the node's data (required)")
 	flags.StringVar(settings.identityDirectory, "identity-dir", "", "`directory` of the node's certificate, outside --data-dir (required)")
 	flags.StringVar(settings.listenAddress, "listen", defaultListenAddress, "`address` that serves other nodes, with mutual TLS")
-	flags.StringVar(settings.metricsAddress, "metrics-listen", "", "`address` that serves /metrics, /healthz, /readyz and /debug/pprof, without TLS")
+	flags.StringVar(&settings.metrics.Address, "metrics-listen", "", "`address` that serves /metrics, /healthz and /readyz, without TLS")
+	flags.BoolVar(&settings.metrics.ServesProfiles, "pprof", false, "also serve /debug/pprof on --metrics-listen, to whoever can connect there")
 	flags.StringVar(&pidPath, "pid-file", "", "write the process ID to this `file`, and lock it")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	addChoiceFlag(command, &logFormat, "log-format", "format of the log (default text)", "text", "json")
@@ -117,6 +125,10 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return newUsageError("read --config: %w", err)
 	}
+	// Windows editors and PowerShell write a byte order mark, which also names the encoding.
+	if data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data); err != nil {
+		return newUsageError("decode %q: %w", path, err)
+	}
 	var values map[string]any
 	if err := toml.Unmarshal(data, &values); err != nil {
 		if decodeErr, ok := errors.AsType[*toml.DecodeError](err); ok {
@@ -130,16 +142,23 @@ func applyConfigFile(flags *pflag.FlagSet, path string) error {
 		if !isSetting(flag) || name == "config" {
 			return newUsageError("%q has the unknown key %q", path, name)
 		}
-		switch value.(type) {
-		case string, int64, float64, bool:
-		default:
-			return newUsageError("%q: key %q must be a string, a number or a boolean", path, name)
+		elements, isArray := value.([]any)
+		if _, isRepeatable := flag.Value.(pflag.SliceValue); !isArray || !isRepeatable {
+			elements = []any{value}
 		}
-		if flag.Changed {
-			continue
-		}
-		if err := flags.Set(name, fmt.Sprint(value)); err != nil {
-			return newUsageError("%q: %w", path, err)
+		isOverridden := flag.Changed
+		for _, element := range elements {
+			switch element.(type) {
+			case string, int64, float64, bool:
+			default:
+				return newUsageError("%q: key %q must be a string, a number or a boolean", path, name)
+			}
+			if isOverridden {
+				continue
+			}
+			if err := flags.Set(name, fmt.Sprint(element)); err != nil {
+				return newUsageError("%q: %w", path, err)
+			}
 		}
 	}
 	return nil

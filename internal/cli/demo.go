@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quillfern/snapws/internal/demo"
+	"github.com/quillfern/snapws/internal/dev/demo"
 )
 
 func (a *app) newDemoCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/devcluster"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
 )
 
 // downPollInterval is how often a foreground cluster checks whether 'dev down' has stopped it.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quillfern/snapws/internal/doctor"
+	"github.com/quillfern/snapws/internal/admin/doctor"
 )
 
 func (a *app) newDoctorCommand() *cobra.Command {
@@ -30,6 +30,7 @@ and exits 1 if a check fails.`,
 			return err
 		})
 	addNameFlag(command.Flags(), &config.DataDirectory, "data-dir", "check the file system of this `directory` (default the temporary directory)")
-	addNameFlag(command.Flags(), &config.IdentityDirectory, "identity-dir", "check the certificate in this `directory`, and connect with it to each storage node")
+	addNameFlag(command.Flags(), &config.Identity.Directory, "identity-dir", "check the certificate in this `directory`, and connect with it to each storage node")
+	addIssuerFlags(command.Flags(), &config.Identity.Files, &config.StorageAddresses)
 	return command
 }

@@ -98,6 +98,8 @@ func getAdvice(command *cobra.Command, code apierror.Code) string {
 		return fmt.Sprintf("Run '%s --help' for usage.\n", command.CommandPath())
 	case code == apierror.UncommittedChanges:
 		return "'snapws status DIR' lists them. Commit them, or drop them with 'snapws unmount DIR --discard'.\n"
+	case code == apierror.OutcomeUnknown && command.Flags().Changed("to-fork"):
+		return "Repeat the same command, with --to-fork, to get its one true result.\n"
 	case code == apierror.OutcomeUnknown && (command.Name() == "commit" || command.Name() == "run"):
 		return "Run 'snapws commit DIR' again to get the commit's one true result.\n"
 	}

@@ -69,19 +69,23 @@ func addChoiceFlag[T ~string](command *cobra.Command, target *T, name, usage str
 }
 
 func addMergeFlag(command *cobra.Command, merge *client.MergeMode) {
-	addChoiceFlag(command, merge, "merge", "merge conflicting text files; union also keeps both sides' insertions at one position",
+	addChoiceFlag(command, merge, "merge", "merge conflicting text files; in files of lines, union also keeps both sides' insertions at one position",
 		string(client.MergeText), string(client.MergeUnion))
 }
 
+func parseSize(text string) (int64, error) {
+	size, err := humanize.ParseBytes(text)
+	// ParseBytes ignores commas, so it reads 1,5GB as 15GB.
+	if err != nil || size == 0 || size > math.MaxInt64 || strings.Contains(text, ",") {
+		return 0, errors.New("expected a positive size, such as 1048576, 500MB or 200GiB")
+	}
+	return int64(size), nil
+}
+
 func addSizeFlag(flags *pflag.FlagSet, target *int64, name, usage string) {
-	flags.Func(name, usage, func(text string) error {
-		size, err := humanize.ParseBytes(text)
-		// ParseBytes ignores commas, so it reads 1,5GB as 15GB.
-		if err != nil || size == 0 || size > math.MaxInt64 || strings.Contains(text, ",") {
-			return errors.New("expected a positive size, such as 1048576, 500MB or 200GiB")
-		}
-		*target = int64(size)
-		return nil
+	flags.Func(name, usage, func(text string) (err error) {
+		*target, err = parseSize(text)
+		return err
 	})
 }
 
@@ -89,7 +93,9 @@ func addSizeFlag(flags *pflag.FlagSet, target *int64, name, usage string) {
 func addMountFlags(flags *pflag.FlagSet, options *client.MountOptions) {
 	addGenerationFlag(flags, &options.Generation)
 	flags.BoolVar(&options.ReadOnly, "read-only", false, "refuse writes")
-	flags.BoolVar(&options.Lazy, "lazy", false, "return before the files' bytes are local, and fetch them on read")
+	flags.BoolVar(&options.Complete, "complete", false, "wait until every byte is local, so that the mount needs no network")
+	flags.BoolVar(&options.Lazy, "lazy", false, "the default: return before the files' bytes are local")
+	addSizeFlag(flags, &options.SizeLimit, "size-limit", "fail the run's writes beyond `BYTES` with ENOSPC (default the executor's --mount-size-limit)")
 	flags.Func("owner", "give the files to `UID:GID` (default the caller)", func(text string) error {
 		uidText, gidText, _ := strings.Cut(text, ":")
 		uid, uidErr := strconv.ParseUint(uidText, 10, 32)
@@ -100,15 +106,20 @@ func addMountFlags(flags *pflag.FlagSet, options *client.MountOptions) {
 		options.Owner = &client.Owner{UID: uint32(uid), GID: uint32(gid)}
 		return nil
 	})
-	options.Labels = map[string]string{}
-	flags.Func("label", "attach `KEY=VALUE` to the mount (repeatable)", func(text string) error {
+	options.Labels = addLabelFlag(flags, "attach `KEY=VALUE` to the mount (repeatable)")
+}
+
+func addLabelFlag(flags *pflag.FlagSet, usage string) map[string]string {
+	labels := map[string]string{}
+	flags.Func("label", usage, func(text string) error {
 		key, value, ok := strings.Cut(text, "=")
 		if !ok || key == "" {
 			return errors.New("expected KEY=VALUE")
 		}
-		options.Labels[key] = value
+		labels[key] = value
 		return nil
 	})
+	return labels
 }
 
 // addCommitFlags adds the flags that commit and run share.

@@ -6,12 +6,9 @@ import (
 	"os"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/apierror"
 )
 
 func (a *app) newLogCommand() *cobra.Command {
@@ -40,12 +37,17 @@ func (a *app) newLogCommand() *cobra.Command {
 }
 
 func (a *app) newDiffCommand() *cobra.Command {
-	return a.newClientCommand("diff WS FROM TO", "List the paths that differ between two generations", "snapws diff notes 3 7",
+	var printsPatch bool
+	command := a.newClientCommand("diff WS FROM TO", "List the paths that differ between two generations",
+		"snapws diff notes 3 7\nsnapws diff notes 3 7 --patch | git apply",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
 			from, fromErr := parseGeneration(arguments[1])
 			to, toErr := parseGeneration(arguments[2])
 			if err := errors.Join(fromErr, toErr); err != nil {
 				return err
+			}
+			if printsPatch {
+				return executor.ReadPatch(ctx, arguments[0], from, to, os.Stdout)
 			}
 			changes, err := executor.Diff(ctx, arguments[0], from, to)
 			if err != nil {
@@ -53,6 +55,8 @@ func (a *app) newDiffCommand() *cobra.Command {
 			}
 			return a.printResult(map[string]any{"changes": changes}, func(out *textWriter) { out.printChanges(changes) })
 		})
+	command.Flags().BoolVar(&printsPatch, "patch", false, "print the difference in Git's unified format, also with --json")
+	return command
 }
 
 func (a *app) newRestoreCommand() *cobra.Command {
@@ -63,8 +67,11 @@ func (a *app) newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			generation, err = executor.Restore(ctx, arguments[0], generation, options)
-			return a.printGeneration("Restored as generation %d", generation, err)
+			result, err := executor.RestoreWithResult(ctx, arguments[0], generation, options)
+			if err != nil {
+				return err
+			}
+			return a.printResult(result, func(out *textWriter) { out.printLine("Restored as generation %d", result.Generation) })
 		})
 	addRequestIDFlag(command.Flags(), &options.RequestID)
 	return command
@@ -86,40 +93,5 @@ func (a *app) newTagCommand() *cobra.Command {
 	addGenerationFlag(command.Flags(), &generation)
 	command.Flags().BoolVar(&deleteTag, "delete", false, "remove the tag")
 	command.MarkFlagsMutuallyExclusive("generation", "delete")
-	return command
-}
-
-func (a *app) newExportCommand() *cobra.Command {
-	var generation uint64
-	var outputPath string
-	command := a.newClientCommand("export WS", `Write a generation as a tar stream
-
-The stream goes to standard output, also with --json, unless --output is given.`,
-		"snapws export notes | tar -x -C copy\nsnapws export notes --generation 7 --output notes-7.tar",
-		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			if outputPath == "" {
-				if isTerminal(os.Stdout) {
-					return newUsageError("standard output is a terminal: redirect it, or use --output")
-				}
-				defer a.progress.clear()
-				// A pipe of the default 64 KiB costs several context switches per message. Other outputs refuse this.
-				_, _ = unix.FcntlInt(os.Stdout.Fd(), unix.F_SETPIPE_SZ, 1<<20)
-				return executor.Export(ctx, arguments[0], generation, os.Stdout)
-			}
-			file, err := renameio.NewPendingFile(outputPath, renameio.WithPermissions(0o666))
-			if err != nil {
-				return apierror.New(apierror.InvalidArgument, "create %q: %w", outputPath, err)
-			}
-			defer func() { _ = file.Cleanup() }()
-			if err := executor.Export(ctx, arguments[0], generation, file); err != nil {
-				return err
-			}
-			if err := file.CloseAtomicallyReplace(); err != nil {
-				return err
-			}
-			return a.printResult(map[string]any{"output": outputPath}, func(out *textWriter) { out.printLine("Wrote %s", formatPath(outputPath)) })
-		})
-	addGenerationFlag(command.Flags(), &generation)
-	addNameFlag(command.Flags(), &outputPath, "output", "write the stream to `FILE`, atomically")
 	return command
 }

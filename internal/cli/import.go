@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,8 +18,11 @@ import (
 
 type importOutcome struct {
 	Workspace string `json:"workspace"`
-	// Status is "created", "existing" or "failed".
-	Status  string               `json:"status"`
+	// Status is "created", "identical", "different", "ignored" or "failed".
+	Status string `json:"status"`
+	// Generation has the source's content, if the status is "created" or "identical".
+	Generation uint64 `json:"generation,omitempty"`
+	// Error says why the status is "different" or "failed".
 	Error   string               `json:"error,omitempty"`
 	Skipped []client.SkippedPath `json:"skipped,omitempty"`
 }
@@ -29,7 +33,9 @@ func (a *app) newImportCommand() *cobra.Command {
 	command := a.newCommand("import DIR", `Create one workspace from each directory in DIR
 
 A workspace appears only when it is complete, and one that exists is left as it is, so
-running the command again resumes it. It exits 1 if a directory could not be imported.`,
+running the command again resumes it. Each source is reported as created, identical (to
+the workspace's newest or first generation), different, ignored (it is no directory) or
+failed. It exits 1 if one is different or failed.`,
 		"snapws import /srv/workspaces --prefix team/",
 		func(ctx context.Context, arguments []string) error {
 			outcomes, err := importDirectories(ctx, client.New(a.getSocket()), arguments[0], prefix, max(int(jobCount), 1), func(doneCount, totalCount int) {
@@ -43,7 +49,7 @@ running the command again resumes it. It exits 1 if a directory could not be imp
 			isComplete := !slices.ContainsFunc(outcomes, func(outcome importOutcome) bool { return outcome.Error != "" })
 			err = a.printResult(map[string]any{"ok": isComplete, "workspaces": outcomes}, func(out *textWriter) {
 				for _, outcome := range outcomes {
-					out.printLine("%-8s  %s\t%s", outcome.Status, outcome.Workspace, outcome.Error)
+					out.printLine("%-9s  %s\t%s", outcome.Status, outcome.Workspace, outcome.Error)
 					out.printSkipped(outcome.Skipped)
 				}
 			})
@@ -58,15 +64,13 @@ running the command again resumes it. It exits 1 if a directory could not be imp
 }
 
 // importDirectories goes on after a directory's own error, and stops at one that the others would share.
-func importDirectories(ctx context.Context, executor *client.Client, parent, prefix string, jobCount int, report func(doneCount, totalCount int)) ([]importOutcome, error) {
+func importDirectories(
+	ctx context.Context, executor *client.Client, parent, prefix string, jobCount int, report func(doneCount, totalCount int),
+) ([]importOutcome, error) {
 	entries, err := os.ReadDir(parent)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
 	}
-	entries = slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
-		info, err := os.Stat(filepath.Join(parent, entry.Name()))
-		return err == nil && !info.IsDir()
-	})
 	workspaces, err := executor.ListWorkspaces(ctx)
 	if err != nil {
 		return nil, err
@@ -82,21 +86,34 @@ func importDirectories(ctx context.Context, executor *client.Client, parent, pre
 	for index, entry := range entries {
 		group.Go(func() error {
 			defer func() { report(int(doneCount.Add(1)), len(entries)) }()
-			outcome := &outcomes[index]
-			if outcome.Workspace, outcome.Status = prefix+entry.Name(), "existing"; exists[outcome.Workspace] {
-				return nil
-			}
-			result, err := executor.Create(ctx, outcome.Workspace, client.CreateOptions{From: filepath.Join(parent, entry.Name())})
-			switch code := client.GetCode(err); {
-			case err == nil:
-				outcome.Status, outcome.Skipped = "created", result.Skipped
-			case code.IsRetryable() && code != client.ErrBusy:
+			workspace := prefix + entry.Name()
+			outcome, err := importSource(ctx, executor, filepath.Join(parent, entry.Name()), workspace, exists[workspace])
+			if code := client.GetCode(err); err != nil && code.IsRetryable() && code != client.ErrBusy {
 				return err
-			case code != client.ErrAlreadyExists:
-				outcome.Status, outcome.Error = "failed", err.Error()
+			} else if err != nil {
+				outcome = importOutcome{Status: "failed", Error: err.Error()}
 			}
+			outcome.Workspace = workspace
+			outcomes[index] = outcome
 			return nil
 		})
 	}
 	return outcomes, group.Wait()
+}
+
+func importSource(ctx context.Context, executor *client.Client, source, workspace string, exists bool) (importOutcome, error) {
+	if info, err := os.Stat(source); err == nil && !info.IsDir() {
+		return importOutcome{Status: "ignored"}, nil
+	}
+	if !exists {
+		result, err := executor.Create(ctx, workspace, client.CreateOptions{From: source})
+		if !errors.Is(err, client.ErrAlreadyExists) {
+			return importOutcome{Status: "created", Generation: result.Generation, Skipped: result.Skipped}, err
+		}
+	}
+	comparison, err := executor.CompareSource(ctx, workspace, source)
+	if comparison.Generation == 0 {
+		return importOutcome{Status: "different", Error: fmt.Sprintf("the workspace exists, and differs from the source at %q", comparison.DifferentPath)}, err
+	}
+	return importOutcome{Status: "identical", Generation: comparison.Generation}, nil
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/storageclient"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -43,7 +43,8 @@ func (a *app) newClusterRemoveCommand() *cobra.Command {
 	return a.newMembershipCommand("remove NAME", `Remove a storage node, running or dead, from the cluster
 
 It returns once other nodes hold the node's packs and the node no longer votes.
-Only then stop the node and erase its disk. Use the identity of any storage node.
+Its name is then revoked. Only then stop the node and erase its disk.
+Use the identity of any storage node.
 The change continues if the command is interrupted; run it again to wait.`,
 		"snapws cluster remove storage-3 --identity-dir /etc/snapws/storage",
 		func(ctx context.Context, _ *identity.Identity, storage *storageclient.Client, arguments []string) (membershipCall, error) {
@@ -66,9 +67,9 @@ func findMemberByName(membership *pb.Membership, name string) *pb.Member {
 	return nil
 }
 
-// newMembershipCommand returns a command that calls the storage nodes directly, because an executor's identity may not change the membership.
-func (a *app) newMembershipCommand(usage, description, example string,
-	prepareCall func(context.Context, *identity.Identity, *storageclient.Client, []string) (membershipCall, error),
+// newAdministratorCommand returns a command that calls the storage nodes directly, because an executor's identity may not change the membership.
+func (a *app) newAdministratorCommand(usage, description, example string,
+	run func(context.Context, *identity.Identity, *storageclient.Client, []string) error,
 ) *cobra.Command {
 	var identityDirectory string
 	command := a.newCommand(usage, description, example, func(ctx context.Context, arguments []string) error {
@@ -83,6 +84,18 @@ func (a *app) newMembershipCommand(usage, description, example string,
 		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "%w", err)
 		}
+		return run(ctx, self, storage, arguments)
+	})
+	command.Flags().StringVar(&identityDirectory, "identity-dir", "", "`directory` of a storage node's certificate (required)")
+	return command
+}
+
+func (a *app) newMembershipCommand(usage, description, example string,
+	prepareCall func(context.Context, *identity.Identity, *storageclient.Client, []string) (membershipCall, error),
+) *cobra.Command {
+	return a.newAdministratorCommand(usage, description, example, func(
+		ctx context.Context, self *identity.Identity, storage *storageclient.Client, arguments []string,
+	) error {
 		call, err := prepareCall(ctx, self, storage, arguments)
 		if err != nil {
 			return err
@@ -99,8 +112,6 @@ func (a *app) newMembershipCommand(usage, description, example string,
 			out.printLine("The cluster has %d storage nodes: %q", len(names), names)
 		})
 	})
-	command.Flags().StringVar(&identityDirectory, "identity-dir", "", "`directory` of a storage node's certificate (required)")
-	return command
 }
 
 func (a *app) waitForMembership(ctx context.Context, storage *storageclient.Client, call membershipCall) (*pb.Membership, error) {

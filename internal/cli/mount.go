@@ -17,8 +17,8 @@ func (a *app) newMountCommand() *cobra.Command {
 	command := a.newClientCommand("mount WS DIR", `Mount a private snapshot of a workspace
 
 DIR must be absent or empty. The snapshot shows exactly one generation, no older
-than any commit acknowledged before the mount began. Unless --lazy is given, all
-of its bytes are local when the command returns.`,
+than any commit acknowledged before the mount began. Content that the cache lacks
+arrives in the background, and a read waits for it.`,
 		`snapws mount notes /tmp/notes
 snapws mount notes /tmp/old --generation 7 --read-only
 snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
@@ -32,6 +32,10 @@ snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
 			})
 		})
 	addMountFlags(command.Flags(), &options)
+	addLifetimeFlags(command, &options, "none")
+	addNameFlag(command.Flags(), &options.Socket, "mount-socket", "create a socket at `PATH` that serves only this mount and its workspace, for the run")
+	addNameFlag(command.Flags(), &options.Cgroup, "cgroup",
+		"the directory `PATH` of the run's cgroup, which rebase --live and --allow-open-files freeze for an instant")
 	addRequestIDFlag(command.Flags(), &options.RequestID)
 	return command
 }
@@ -67,23 +71,14 @@ mount's base. After any failure the mount keeps its changes. After exit 76, comm
 again to get the one true result. A mount can commit many times.`,
 		`snapws commit /tmp/notes -m "Add the plan"
 snapws commit /tmp/notes --merge union
+snapws commit /tmp/notes --path memory.jsonl
 snapws commit /tmp/notes --require-unchanged config.json
 snapws commit /tmp/notes --to-fork notes-rescued`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			result, err := executor.Commit(ctx, arguments[0], options)
-			if err != nil {
-				return err
-			}
-			return a.printResult(result, func(out *textWriter) {
-				out.printSkipped(result.Skipped)
-				if result.Changed || options.ToFork != "" {
-					out.printLine("Committed generation %d of %s", result.Generation, result.Workspace)
-				} else {
-					out.printLine("No changes since generation %d", result.Generation)
-				}
-			})
+			return a.printCommitted(executor.Commit(ctx, arguments[0], options))
 		})
 	addCommitFlags(command, &options)
+	command.Flags().StringArrayVar(&options.Paths, "path", nil, "save only the changes at or below `PATH`, which is relative to the mount's root (repeatable)")
 	command.Flags().BoolVar(&options.AllowOpenFiles, "allow-open-files", false, "save files that are open for writing, which otherwise give busy")
 	addNameFlag(command.Flags(), &options.ToFork, "to-fork", "save the mount's content as the new workspace `NEW`; this cannot conflict")
 	return command
@@ -93,8 +88,10 @@ func (a *app) newRebaseCommand() *cobra.Command {
 	var options client.RebaseOptions
 	command := a.newClientCommand("rebase DIR", `Move a mount to the newest generation, keeping its changes
 
-An unresolved conflict exits 3 and changes nothing. The mount must not be in use.`,
+An unresolved conflict exits 3 and changes nothing. The mount must not be in use,
+except with --live, which changes the files in place while the run's cgroup is frozen.`,
 		`snapws rebase /tmp/notes --merge text
+snapws rebase . --live --merge union
 snapws rebase /tmp/notes --ours plan.md --theirs data.db`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
 			result, err := executor.Rebase(ctx, arguments[0], options)
@@ -107,6 +104,7 @@ snapws rebase /tmp/notes --ours plan.md --theirs data.db`,
 			})
 		})
 	addMergeFlag(command, &options.Merge)
+	command.Flags().BoolVar(&options.Live, "live", false, "rebase in place, while processes use the mount; needs mount --cgroup")
 	command.Flags().StringArrayVar(&options.Ours, "ours", nil, "keep the mount's version of `PATH` (repeatable)")
 	command.Flags().StringArrayVar(&options.Theirs, "theirs", nil, "take upstream's version of `PATH` (repeatable)")
 	return command

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quillfern/snapws/internal/admin/provision"
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/provision"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/proto/pb"
 )

@@ -12,7 +12,9 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/runner"
+	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/internal/executor/runguard"
+	"github.com/quillfern/snapws/internal/executor/runner"
 )
 
 type runReport struct {
@@ -25,15 +27,20 @@ type runReport struct {
 func (a *app) newRunCommand() *cobra.Command {
 	var options client.RunOptions
 	var spec runner.Spec
+	var skipsIsolation bool
 	command := a.newClientCommand("run WS [flags] -- CMD...", `Run a command in a snapshot, and commit its changes
 
 Mounts WS, runs CMD there, waits for all of its descendants, commits if CMD exited
 with 0, and unmounts. A run that fails, is signalled or times out is not committed:
 if it changed anything, its mount is kept and the path is printed.
 
-With --retries, a run that conflicts waits for its turn on the conflicting paths and
+With --retries, a run that conflicts waits for a reservation on the conflicting paths and
 executes CMD again on a new snapshot. With --json, CMD's output goes to standard error.
-CMD gets SNAPWS_WORKSPACE and SNAPWS_GENERATION in its environment.`,
+CMD gets SNAPWS_WORKSPACE, SNAPWS_GENERATION and its mount socket as SNAPWS_SOCKET.
+Where it can, run gives CMD a cgroup of its own, which "snapws rebase . --live" needs.
+
+CMD sees the snapshot at `+runner.DefaultAt+`. Unless it is root, it cannot
+reach the executor's socket or other runs. That takes CAP_SYS_ADMIN or user namespaces.`,
 		`snapws run notes -- make docs
 snapws run notes --merge union -- sh -c 'echo done >> log.txt'
 snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
@@ -50,6 +57,18 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 					return apierror.New(apierror.InvalidArgument, "--at is %q, expected a directory other than the root", spec.At)
 				}
 			}
+			options.CreatesSockets, spec.UsesNamespace = true, !skipsIsolation
+			if spec.UsesNamespace {
+				if options.ScratchDirectory, err = createRunDirectory(options.ScratchDirectory); err != nil {
+					return err
+				}
+				defer removeRunDirectory(options.ScratchDirectory)
+			}
+			// Without a cgroup the command still runs, and its live rebases are refused.
+			if spec.Cgroup, _ = cgroup.CreateChild(cgroup.AnyVersion); spec.Cgroup != nil {
+				defer spec.Cgroup.Remove() //nolint:errcheck // A later run removes what remains.
+				options.Mount.Cgroup, options.Mount.IsCgroupOptional = spec.Cgroup.Path, true
+			}
 			return a.runInSnapshot(ctx, executor, arguments[0], options, spec)
 		})
 	command.Args = func(command *cobra.Command, arguments []string) error {
@@ -63,8 +82,11 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 	}
 	flags := command.Flags()
 	addMountFlags(flags, &options.Mount)
+	addLifetimeFlags(command, &options.Mount, "1h, which run renews")
+	flags.BoolVar(&options.DiscardOnFailure, "discard-on-failure", false, "keep no mount after a failure or a conflict, unless the commit's outcome is unknown")
 	addCommitFlags(command, &options.Commit)
-	addNameFlag(flags, &spec.At, "at", "show the snapshot at `PATH`, in a private mount namespace")
+	addNameFlag(flags, &spec.At, "at", "show the snapshot at `PATH` (default "+runner.DefaultAt+")")
+	flags.BoolVar(&skipsIsolation, "no-isolation", false, "use no namespace, unless for --at: CMD sees a new path each time, and has all the access of its user")
 	flags.IntVar(&options.Retries, "retries", 0, "after a conflict, rerun on a new snapshot up to `N` times")
 	flags.StringVar(&options.ScratchDirectory, "scratch-dir", "", "mount under this `directory` (default $TMPDIR, else /tmp)")
 	flags.DurationVar(&options.Timeout, "call-timeout", 0, "bound on each mount and commit, and unlike --timeout not on CMD")
@@ -76,7 +98,18 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	var err error
 	report.RunResult, err = executor.Run(ctx, workspace, options, func(ctx context.Context, mount client.Mount) error {
 		a.progress.clear()
-		spec.Directory = mount.Path
+		spec.Directory, spec.Socket = mount.Path, mount.Socket
+		if isRoot := os.Geteuid() == 0 && (spec.Owner == nil || spec.Owner.UID == 0); spec.UsesNamespace && !isRoot {
+			guard, removeGuard, err := runguard.Listen(mount.Path)
+			if err != nil {
+				return err
+			}
+			defer removeGuard()
+			spec.Guard = guard
+			if spec.Hidden, err = listHiddenPaths(ctx, executor, a.getSocket(), options.ScratchDirectory); err != nil {
+				return err
+			}
+		}
 		spec.Environment = []string{"SNAPWS_WORKSPACE=" + workspace, fmt.Sprintf("SNAPWS_GENERATION=%d", mount.Generation)}
 		exitCode, err := runner.Run(ctx, spec)
 		report.CommandExitCode = &exitCode
@@ -109,7 +142,11 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	if report.KeptPath != "" {
 		fmt.Fprintf(os.Stderr, "snapws: the mount is kept at %s\n", formatPath(report.KeptPath))
 	}
-	if err == nil && report.Changed {
+	if err == nil && report.Replayed && !report.Changed {
+		fmt.Fprintf(os.Stderr, "snapws: an earlier request with this ID changed nothing in %s\n", escapeText(workspace))
+	} else if err == nil && report.Replayed {
+		fmt.Fprintf(os.Stderr, "snapws: an earlier request with this ID committed generation %d of %s\n", report.Generation, escapeText(workspace))
+	} else if err == nil && report.Changed {
 		fmt.Fprintf(os.Stderr, "snapws: committed generation %d of %s\n", report.Generation, escapeText(workspace))
 	}
 	return err

@@ -23,7 +23,7 @@ func (a *app) newStorageCommand() *cobra.Command {
 
 The node catches up by itself when its data directory is empty or an older copy.`,
 		"snapws storage --config /etc/snapws/storage.toml\nsnapws storage --data-dir /srv/snapws --identity-dir ./storage-0 --retention 72h",
-		":"+defaultStoragePort, nodeSettings{&config.DataDirectory, &config.IdentityDirectory, &config.ListenAddress, &config.MetricsAddress},
+		":"+defaultStoragePort, nodeSettings{&config.DataDirectory, &config.IdentityDirectory, &config.ListenAddress, &config.Metrics},
 		func(ctx context.Context) error {
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(storageGCPercent)
@@ -35,8 +35,10 @@ The node catches up by itself when its data directory is empty or an older copy.
 	flags.DurationVar(&config.LeaseTTL, "lease-ttl", storage.DefaultLeaseTTL, "how long a silent executor keeps its mounts' generations")
 	flags.BoolVar(&config.Packs.KeepReplicas, "keep-replicas", false, "never erasure code packs: more disk, less cross-zone traffic; set it alike on all nodes")
 	flags.DurationVar(&config.Packs.SealAge, "seal-age", packstore.DefaultSealAge, "how long a new pack stays replicated before it is erasure coded")
-	flags.DurationVar(&config.Packs.DownTimeout, "down-timeout", packstore.DefaultDownTimeout, "how long a node is unreachable before its shards are rebuilt on others")
-	addSizeFlag(flags, &config.Packs.ReencodeRate, "reencode-rate", "most `bytes` a second that background erasure coding transfers; it slows down on a congested link (default 96MiB)")
+	flags.DurationVar(&config.Packs.DownTimeout, "down-timeout", packstore.DefaultDownTimeout,
+		"how long a node is unreachable before its shards are rebuilt on others")
+	addSizeFlag(flags, &config.Packs.ReencodeRate, "reencode-rate",
+		"most `bytes` a second that background erasure coding transfers; it slows down on a congested link (default 96MiB)")
 	addSizeFlag(flags, &config.Packs.ScrubRate, "scrub-rate", "`bytes` a second that the scrubber rereads (default 16MiB)")
 	return command
 }

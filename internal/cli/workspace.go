@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,12 +30,23 @@ func (a *app) printGeneration(format string, generation uint64, err error) error
 
 func (a *app) newCreateCommand() *cobra.Command {
 	var options client.CreateOptions
-	command := a.newClientCommand("create WS", "Create a workspace, empty or as a copy of a directory",
-		"snapws create scratch\nsnapws create notes --from ./notes",
+	var archivePath string
+	command := a.newClientCommand("create WS", "Create a workspace, empty or as a copy of a directory or tar archive",
+		"snapws create scratch\nsnapws create notes --from ./notes\ngit archive HEAD | snapws create project --from-tar -",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			if archivePath != "" {
+				archive, err := openInput(archivePath)
+				if err != nil {
+					return err
+				}
+				defer archive.Close()
+				options.FromTar = archive
+			}
 			return a.printCreated(executor.Create(ctx, arguments[0], options))
 		})
 	addNameFlag(command.Flags(), &options.From, "from", "copy the content of `DIR`")
+	addNameFlag(command.Flags(), &archivePath, "from-tar", "read the tar archive `FILE`, plain, gzip or zstd; - is standard input")
+	command.MarkFlagsMutuallyExclusive("from", "from-tar")
 	addRequestIDFlag(command.Flags(), &options.RequestID)
 	return command
 }
@@ -47,14 +59,21 @@ func (a *app) newForkCommand() *cobra.Command {
 			return a.printCreated(executor.Fork(ctx, arguments[0], arguments[1], options))
 		})
 	addGenerationFlag(command.Flags(), &options.Generation)
+	addTTLFlag(command.Flags(), &options.TTL, "delete the fork after this `duration`, or once its last mount has ended")
 	addRequestIDFlag(command.Flags(), &options.RequestID)
 	return command
 }
 
 func (a *app) newListCommand() *cobra.Command {
-	return a.newClientCommand("list", "List the cluster's workspaces", "snapws list",
+	var listsDeleted bool
+	var prefix string
+	command := a.newClientCommand("list", "List the cluster's workspaces", "snapws list\nsnapws list --deleted",
 		func(ctx context.Context, executor *client.Client, _ []string) error {
-			workspaces, err := executor.ListWorkspaces(ctx)
+			if listsDeleted {
+				deleted, err := executor.ListDeletedWorkspaces(ctx)
+				return a.printDeletedWorkspaces(slices.DeleteFunc(deleted, func(w client.DeletedWorkspace) bool { return !strings.HasPrefix(w.Name, prefix) }), err)
+			}
+			workspaces, err := executor.ListWorkspacesWithPrefix(ctx, prefix)
 			if err != nil {
 				return err
 			}
@@ -65,25 +84,48 @@ func (a *app) newListCommand() *cobra.Command {
 				}
 			})
 		})
+	addNameFlag(command.Flags(), &prefix, "prefix", "list only the workspaces whose names start with `P`")
+	command.Flags().BoolVar(&listsDeleted, "deleted", false, "list the deleted workspaces that undelete can recover")
+	return command
+}
+
+func (a *app) printDeletedWorkspaces(workspaces []client.DeletedWorkspace, err error) error {
+	if err != nil {
+		return err
+	}
+	return a.printResult(map[string]any{"workspaces": workspaces}, func(out *textWriter) {
+		out.printLine("WORKSPACE\tID\tGENERATION\tDELETED")
+		for _, workspace := range workspaces {
+			out.printLine("%s\t%s\t%d\t%s", workspace.Name, workspace.ID, workspace.Generation, formatTime(workspace.DeletedTime))
+		}
+	})
 }
 
 func (a *app) newDeleteCommand() *cobra.Command {
-	return a.newClientCommand("delete WS", `Delete a workspace
+	var purges bool
+	command := a.newClientCommand("delete WS", `Delete a workspace
 
-It exits 75 while the workspace is mounted. undelete recovers it within the retention period.`, "snapws delete experiment",
+It exits 75 while the workspace is mounted. undelete recovers it within the retention period,
+unless it is purged. --purge also takes the workspace of that name that was deleted last.`, "snapws delete experiment\nsnapws delete experiment --purge",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			if purges {
+				return a.printPurged(executor.DeleteAndPurge(ctx, arguments[0]))
+			}
 			workspace, err := executor.Delete(ctx, arguments[0])
 			if err != nil {
 				return err
 			}
 			return a.printResult(workspace, func(out *textWriter) { out.printLine("Deleted %s; 'snapws undelete' recovers it", arguments[0]) })
 		})
+	command.Flags().BoolVar(&purges, "purge", false, "erase it now, as 'purge' erases generations")
+	return command
 }
 
 func (a *app) newUndeleteCommand() *cobra.Command {
-	return a.newClientCommand("undelete WS", "Recover a deleted workspace", "snapws undelete experiment",
+	var options client.UndeleteOptions
+	command := a.newClientCommand("undelete WS", "Recover a deleted workspace", "snapws undelete experiment\nsnapws undelete experiment --as experiment-old",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			workspace, err := executor.Undelete(ctx, arguments[0])
+			workspace, err := executor.UndeleteWithOptions(ctx, arguments[0], options)
 			if err != nil {
 				return err
 			}
@@ -91,40 +133,82 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 				out.printLine("Recovered %s at generation %d", workspace.Name, workspace.Generation)
 			})
 		})
+	addNameFlag(command.Flags(), &options.ID, "id", "recover the workspace with this `ID` in 'list --deleted' (default the one deleted last)")
+	addNameFlag(command.Flags(), &options.NewName, "as", "recover it under the name `NEW`")
+	return command
 }
 
 func (a *app) newConfigCommand() *cobra.Command {
 	var changes client.PathRules
-	command := a.newClientCommand("config WS", `Show or set a workspace's path rules
+	var mergeFlags []string
+	var maxBytes *int64
+	command := a.newClientCommand("config WS", `Show or set a workspace's path rules and size limit
 
 A flag replaces the workspace's globs of its kind, and leaves the other kinds as they
 are. An empty glob clears the kind. These defaults always apply in addition:
-each .git directory and each SQLite database is atomic, and __pycache__/ and
-.pytest_cache/ are regenerable.`,
+Git repositories and known databases are atomic, and __pycache__/,
+.pytest_cache/, .ninja_log and .ninja_deps are regenerable.`,
 		`snapws config notes
 snapws config notes --atomic 'index/' --exclude node_modules/ --exclude '*.tmp'
-snapws config notes --exclude ''`,
+snapws config notes --merge '*.log=union' --merge 'state.json=json'
+snapws config notes --exclude ''
+snapws config notes --max-bytes 2GB`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
+			mergeRules, err := parseMergeRules(mergeFlags)
+			if err != nil {
+				return err
+			}
 			rules, err := executor.GetRules(ctx, arguments[0])
-			if err == nil && (changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil) {
+			if mergeFlags == nil {
+				mergeRules = rules.Merge
+			}
+			if err == nil && (changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil || mergeFlags != nil) {
 				rules, err = executor.SetRules(ctx, arguments[0], client.PathRules{
 					Atomic:      replaceGlobs(rules.Atomic, changes.Atomic),
 					Regenerable: replaceGlobs(rules.Regenerable, changes.Regenerable),
 					Exclude:     replaceGlobs(rules.Exclude, changes.Exclude),
+					Merge:       mergeRules,
 				})
+			}
+			if err == nil && maxBytes != nil {
+				rules, err = executor.SetMaxBytes(ctx, arguments[0], *maxBytes)
 			}
 			if err != nil {
 				return err
 			}
 			return a.printResult(rules, func(out *textWriter) {
-				out.printLine("atomic:\t%q\nregenerable:\t%q\nexclude:\t%q", rules.Atomic, rules.Regenerable, rules.Exclude)
+				var merge []string
+				for _, rule := range rules.Merge {
+					merge = append(merge, rule.Glob+"="+rule.Mode)
+				}
+				out.printLine("atomic:\t%q\nregenerable:\t%q\nexclude:\t%q\nmerge:\t%q", rules.Atomic, rules.Regenerable, rules.Exclude, merge)
+				out.printLine("max bytes:\t%d", rules.MaxBytes)
 			})
 		})
 	flags := command.Flags()
+	flags.Func("max-bytes", "refuse a commit that grows the sum of the file sizes beyond `BYTES`; 0 removes the limit", func(text string) (err error) {
+		if maxBytes = new(int64); text != "0" {
+			*maxBytes, err = parseSize(text)
+		}
+		return err
+	})
 	flags.StringArrayVar(&changes.Atomic, "atomic", nil, "paths matching `GLOB` conflict as a group and are never merged (repeatable)")
 	flags.StringArrayVar(&changes.Regenerable, "regenerable", nil, "paths matching `GLOB` take upstream's version under --merge (repeatable)")
 	flags.StringArrayVar(&changes.Exclude, "exclude", nil, "new paths matching `GLOB` are never saved (repeatable)")
+	flags.StringArrayVar(&mergeFlags, "merge", nil, "`GLOB=MODE` merges matching paths as text, union, json or none; the last match applies (repeatable)")
 	return command
+}
+
+// parseMergeRules splits each value at its last equals sign, since a glob may contain one. It skips empty values.
+func parseMergeRules(values []string) (rules []client.MergeRule, err error) {
+	for _, value := range values {
+		if index := strings.LastIndexByte(value, '='); index >= 0 {
+			rules = append(rules, client.MergeRule{Glob: value[:index], Mode: value[index+1:]})
+		} else if value != "" {
+			return nil, newUsageError("--merge is %q, expected GLOB=MODE, such as '*.log=union'", value)
+		}
+	}
+	return rules, nil
 }
 
 func replaceGlobs(current, replacement []string) []string {

@@ -12,14 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/metrics"
-	"github.com/quillfern/snapws/internal/progress"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
-	// maxConcurrentCalls is above the 1,500 writers of one workspace, which may all wait for their turn here.
+	// maxConcurrentCalls is above the 1,500 writers of one workspace, which may all wait for a reservation here.
 	maxConcurrentCalls    = 4096
 	maxConcurrentCaptures = 32
 	// maxConcurrentMountChanges bounds the mounts, and separately the unmounts, that can each block a thread in the kernel.
@@ -35,11 +35,18 @@ var (
 		Name: "snapws_executor_request_seconds", Help: "Duration of the calls on the executor's socket, by method and error code.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2.5, 14),
 	}, []string{"method", "code"})
-	runningCalls = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_executor_running_requests", Help: "Calls on the executor's socket that have not ended."})
+	runningCalls = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "snapws_executor_running_requests", Help: "Calls on the executor's socket that have not ended.",
+	})
 )
+
+var errHandlerPanicked = apierror.New(apierror.Internal, "the handler panicked")
 
 // callTable is the interceptor that admits, bounds, measures and logs each call.
 type callTable struct {
+	// explainFailure may add a cause to the error of a call. It is set before the first one.
+	explainFailure func(error) error
+
 	mutex        sync.Mutex
 	runningCount int
 	isStopping   bool
@@ -71,16 +78,22 @@ func (t *callTable) WrapStreamingClient(next connect.StreamingClientFunc) connec
 
 func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.Header, call func(context.Context) error) (err error) {
 	start, method, requestID := time.Now(), path.Base(spec.Procedure), header.Get(transport.RequestIDHeader)
+	ctx, tracker := progress.With(transport.WithRequestID(ctx, requestID))
+	connectionContext := ctx
+	err = errHandlerPanicked // Every return replaces it.
 	defer func() {
 		code, level := "ok", slog.LevelDebug
-		if err != nil {
+		if isCanceled(connectionContext, err) {
+			code = canceledCode
+		} else if err != nil {
 			code = string(apierror.From(err).Code)
 			if code == string(apierror.Internal) || code == string(apierror.BaseDamaged) || apierror.Code(code).IsRetryable() {
 				level = slog.LevelWarn
 			}
 		}
 		callSeconds.WithLabelValues(method, code).Observe(time.Since(start).Seconds())
-		slog.Log(ctx, level, "request ended", "method", method, "request_id", requestID, "code", code, "duration", time.Since(start), "error", err)
+		logCall(ctx, level, err, slog.String("method", method), slog.String("request_id", requestID),
+			slog.String("code", code), slog.Duration("duration", time.Since(start)))
 	}()
 	if !hasCaller(ctx) {
 		return apierror.New(apierror.PermissionDenied, "the kernel reported no credentials for this connection")
@@ -90,12 +103,11 @@ func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
-	ctx, tracker := progress.With(transport.WithRequestID(ctx, requestID))
 	if err := t.admit(requestID, tracker); err != nil {
 		return err
 	}
 	defer t.finish(requestID, tracker)
-	return call(ctx)
+	return t.explainFailure(call(ctx))
 }
 
 func (t *callTable) admit(requestID string, tracker *progress.Tracker) error {

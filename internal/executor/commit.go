@@ -5,15 +5,19 @@ import (
 	"context"
 	"log/slog"
 	"path"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/environment"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -31,7 +35,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	}
 	resolveContext, cancel := context.WithTimeout(ctx, statusResolveTimeout)
 	defer cancel()
-	if err := m.ledger.ResolvePending(resolveContext); err != nil {
+	if err := m.commitState.ResolvePending(resolveContext); err != nil {
 		slog.Debug("the changes of a pending commit are listed as unsaved", "error", err)
 	}
 	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)
@@ -39,8 +43,9 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 		return nil, err
 	}
 	defer capture.Close()
-	changes, skipped, err := m.ledger.ListChanges(ctx, capture)
-	return &pb.GetStatusResponse{Generation: m.record.GetGeneration(), Changes: changes, Skipped: skipped, Problem: s.describeMount(m.getStatus()).GetProblem()}, err
+	changes, skipped, err := m.commitState.ListChanges(ctx, capture)
+	changes, info := m.commitState.AddTouches(ctx, changes, capture), s.describeMount(m.getStatus())
+	return &pb.GetStatusResponse{Generation: info.GetGeneration(), Changes: changes, Skipped: skipped, Problem: info.GetProblem()}, err
 }
 
 func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
@@ -58,19 +63,38 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	if request.GetAuthor() == "" {
 		request.Author = s.getAuthor(ctx)
 	}
-	capture := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()})
+	capture := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}, request.GetPaths()...)
 	if request.GetToFork() != "" {
-		return m.ledger.CommitToFork(ctx, request, capture)
+		return m.commitState.CommitToFork(ctx, request, capture)
 	}
-	return m.ledger.Commit(ctx, request, capture)
+	return m.commitState.Commit(ctx, request, s.refuseAfterReadFailure(m, capture))
+}
+
+func (s *service) CommitPaths(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	return s.Commit(ctx, request)
+}
+
+func (s *service) AcknowledgeFork(ctx context.Context, request *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error) {
+	m, err := s.acquireMount(ctx, request.GetDirectory())
+	if err != nil {
+		return nil, err
+	}
+	defer m.release()
+	return &pb.AcknowledgeForkResponse{}, m.commitState.AcknowledgeFork(request.GetFork())
 }
 
 func validateCommit(request *pb.CommitRequest) error {
 	if length := len(request.GetMessage()); length > manifest.MaxMessageBytes {
 		return apierror.New(apierror.LimitExceeded, "the message has %d bytes, and the limit is %d", length, manifest.MaxMessageBytes)
 	}
+	if slices.ContainsFunc(request.GetPaths(), func(path []byte) bool { return len(path) == 0 }) {
+		return apierror.New(apierror.InvalidArgument, "a path to commit is empty; \".\" names the whole mount")
+	}
 	if request.GetToFork() == "" {
-		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePaths(request.GetRequireUnchanged()))
+		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePreconditions(request.GetRequireUnchanged()), normalizePaths(request.GetPaths()))
+	}
+	if len(request.GetPaths()) > 0 {
+		return apierror.New(apierror.InvalidArgument, "a commit to a fork saves the whole mount, so it takes no paths")
 	}
 	if request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0 {
 		return apierror.New(apierror.InvalidArgument, "a commit to a fork cannot conflict, so it takes no merge mode and no preconditions")
@@ -99,10 +123,23 @@ func normalizePaths(paths [][]byte) error {
 	return nil
 }
 
-// newCaptureFunc returns the function that captures an acquired mount, without its excluded paths.
-func (s *service) newCaptureFunc(m *mount, options snapshot.CaptureOptions) writeback.CaptureFunc {
+// normalizePreconditions is normalizePaths, but keeps a path with "..", whose meaning depends on the symbolic links before it.
+func normalizePreconditions(paths [][]byte) error {
+	for index, original := range paths {
+		if err := normalizePaths(paths[index : index+1]); err != nil {
+			return err
+		}
+		if slices.Contains(strings.Split(string(original), "/"), "..") {
+			paths[index] = original
+		}
+	}
+	return nil
+}
+
+// newCaptureFunc returns the function that captures an acquired mount, without its excluded paths. If paths are given, it selects only those.
+func (s *service) newCaptureFunc(m *mount, options snapshot.CaptureOptions, paths ...[]byte) writeback.CaptureFunc {
 	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		return m.snapshot.Capture(ctx, m.ledger.AddCaptureOptions(options))
+		return m.commitState.CapturePaths(ctx, s.selectCapturedMount(m, options), options, paths)
 	})
 }
 
@@ -119,7 +156,11 @@ func (s *service) limitCapture(capture writeback.CaptureFunc) writeback.CaptureF
 
 // Rebase builds a second instance and swaps it in. Both records exist during the swap, so that after a crash the backend's state decides.
 func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.RebaseResponse, error) {
-	if err := cmp.Or(validateMergeMode(request.GetMerge()), normalizePaths(request.GetOurs()), normalizePaths(request.GetTheirs()), s.store.CheckSpace(0)); err != nil {
+	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
+		return nil, err
+	}
+	requestErr := cmp.Or(validateMergeMode(request.GetMerge()), normalizePaths(request.GetOurs()), normalizePaths(request.GetTheirs()))
+	if err := cmp.Or(requestErr, s.store.CheckSpace(0)); err != nil {
 		return nil, err
 	}
 	m, err := s.acquireResolved(ctx, request.GetDirectory())
@@ -130,7 +171,14 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 	if err := s.recoverMount(ctx, m); err != nil {
 		return nil, err
 	}
+	if request.GetLive() {
+		return s.rebaseLive(ctx, request, m)
+	}
 	record := proto.CloneOf(m.record)
+	record.InheritedDamage = "" // PlanRebase refuses the changes that it concerns.
+	if record.HasReadFailed, err = s.findReadFailure(ctx, m.record); err != nil {
+		return nil, err
+	}
 	next, err := s.openInstance(ctx, record, &pb.OpenMount{Workspace: record.GetWorkspace().GetName(), WorkspaceId: record.GetWorkspace().GetId()})
 	if err != nil {
 		return nil, err
@@ -148,13 +196,13 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m *mount, next *instance) ([]*pb.SkippedPath, error) {
 	capture, err := s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
 		// Excluded paths are carried over too.
-		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{Saved: m.ledger.AddCaptureOptions(snapshot.CaptureOptions{}).Saved})
+		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{Saved: m.commitState.AddCaptureOptions(snapshot.CaptureOptions{}).Saved})
 	})(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer capture.Close()
-	plan, err := m.ledger.PlanRebase(ctx, request, capture, next.ledger)
+	plan, err := m.commitState.PlanRebase(ctx, request, capture, next.commitState)
 	if err != nil {
 		return nil, err
 	}
@@ -162,18 +210,37 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}
+	if err := next.commitState.KeepForkOutcome(m.commitState); err != nil {
+		return nil, err
+	}
+	if err := next.commitState.KeepReplacements(plan); err != nil {
+		return nil, err
+	}
+	if err := next.commitState.KeepChangeSets(m.commitState, plan); err != nil {
+		return nil, err
+	}
+	storeTimes, err := m.commitState.PlanRebaseTimes(ctx, plan, capture, next.commitState)
+	if err != nil {
+		return nil, err
+	}
 	spec := s.newSpec(next)
+	// The new times are stored while the backend writes them to the files. Both precede the swap.
+	var storing errgroup.Group
+	storing.Go(storeTimes)
+	defer storing.Wait() //nolint:errcheck // CheckReplaced reports the error, unless an earlier one ends the rebase.
 	spec.Changes, spec.ReadChunk, spec.Replaces = plan.Changes, plan.ReadChunk, m.snapshot
 	spec.CheckReplaced = func(final *snapshot.Capture) error {
 		for before, after := range manifest.Diff(capture.Tree, final.Tree) {
-			if !before.HasSameContent(after) {
+			if !before.HasSameContent(after) || after.Kind != manifest.Directory {
 				return apierror.New(apierror.Busy, "%q changed during the rebase", after.Path)
 			}
 		}
-		return next.checkCopiedBytes()
+		if hasFailed, err := s.findReadFailure(ctx, m.record); err != nil || hasFailed != next.record.GetHasReadFailed() {
+			return cmp.Or[error](err, apierror.New(apierror.Busy, "a read of %q failed during the rebase", m.directory))
+		}
+		return cmp.Or(storing.Wait(), next.checkCopiedBytes())
 	}
-	next.snapshot, err = s.backend.Mount(ctx, spec)
-	return plan.Skipped, err
+	return plan.Skipped, s.mountSnapshot(ctx, next, spec)
 }
 
 func (s *service) HoldReservation(ctx context.Context, request *pb.HoldReservationRequest, stream *connect.ServerStream[pb.HoldReservationResponse]) error {
@@ -185,7 +252,9 @@ func (s *service) HoldReservation(ctx context.Context, request *pb.HoldReservati
 		return err
 	}
 	paths := request.GetPaths()
-	reservation, _, err := s.writer.Reserve(ctx, &pb.ReadEntriesRequest{WorkspaceId: workspace.GetId(), Paths: paths[:min(len(paths), writeback.MaxReservedPaths)]})
+	reservation, _, err := s.writer.Reserve(ctx, &pb.ReadEntriesRequest{
+		WorkspaceId: workspace.GetId(), Paths: paths[:min(len(paths), writeback.MaxReservedPaths)],
+	}, nil)
 	if err != nil {
 		return err
 	}

@@ -8,24 +8,21 @@ import (
 	"iter"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
-	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
-	// An export builds its tar stream in windows, several at once. It bypasses the cache, so any size fits.
-	exportWindowBytes    = 16 << 20
-	maxExportWindows     = 4
-	exportMessageBytes   = 256 << 10
-	maxConcurrentExports = 8
-	tarBlockBytes        = 512
+	exportMessageBytes = 256 << 10
+	tarBlockBytes      = 512
 )
 
 // exportPiece is a chunk of an entry, or the entry itself if it has none. The first piece includes the header.
@@ -34,11 +31,13 @@ type exportPiece struct {
 	index int
 }
 
+// Export builds its tar stream in windows, several at once. It bypasses the cache, so any size fits.
 func (s *service) Export(ctx context.Context, request *pb.ExportRequest, stream *connect.ServerStream[pb.ExportResponse]) error {
-	if err := s.exports.Acquire(ctx, 1); err != nil {
+	windows, err := s.exports.admitExport(ctx)
+	if err != nil {
 		return err
 	}
-	defer s.exports.Release(1)
+	defer windows.close()
 	p, err := s.openPin(ctx, &pb.OpenMount{Workspace: request.GetWorkspace(), Generation: request.GetGeneration()})
 	if err != nil {
 		return err
@@ -50,19 +49,19 @@ func (s *service) Export(ctx context.Context, request *pb.ExportRequest, stream 
 	}
 	progress.From(ctx).Begin("export", tree.TotalBytes())
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxExportWindows)
 	previousSent := make(chan struct{})
 	close(previousSent)
-	for pieces := range planExportWindows(tree) {
+	buffer, release := windows.acquireWindow()
+	for pieces := range planExportWindows(listExportedEntries(tree, request.GetPreserveSetuid()), func() int { return len(buffer) }) {
 		if groupContext.Err() != nil {
 			break
 		}
+		window, releaseWindow := buffer[:0], release
 		previous, sent := previousSent, make(chan struct{})
 		previousSent = sent
 		group.Go(func() error {
-			buffer := pool.Get(exportWindowBytes)
-			defer pool.Put(buffer)
-			window, err := s.buildExportWindow(groupContext, p, pieces, buffer[:0])
+			defer releaseWindow()
+			window, err := s.buildExportWindow(groupContext, p, pieces, window)
 			if err != nil {
 				return err
 			}
@@ -79,26 +78,48 @@ func (s *service) Export(ctx context.Context, request *pb.ExportRequest, stream 
 			close(sent)
 			return nil
 		})
+		buffer, release = windows.acquireWindow()
 	}
+	release()
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
 	return stream.Send(&pb.ExportResponse{Data: make([]byte, 2*tarBlockBytes)}) // The end of an archive.
 }
 
-// planExportWindows cuts the pieces of tree into runs whose part of the tar stream fits exportWindowBytes.
-func planExportWindows(tree manifest.Tree) iter.Seq[[]exportPiece] {
+// listExportedEntries iterates depth first. In path order, d.go would come between d and d/a.go,
+// and GNU tar applies a directory's mode and time at the first member outside of it.
+func listExportedEntries(tree manifest.Tree, preservesSetuid bool) iter.Seq[manifest.Entry] {
+	return func(yield func(manifest.Entry) bool) {
+		var visitChildren func(directory string) bool
+		visitChildren = func(directory string) bool {
+			for entry := range tree.Children(directory) {
+				if entry.Kind == manifest.File && !preservesSetuid {
+					entry.Mode &^= unix.S_ISUID | unix.S_ISGID // Extracted by root, the file would run as root.
+				}
+				if !yield(entry) || entry.Kind == manifest.Directory && !visitChildren(entry.Path) {
+					return false
+				}
+			}
+			return true
+		}
+		visitChildren("")
+	}
+}
+
+// planExportWindows cuts the pieces of entries into runs whose part of the tar stream fits the current window.
+func planExportWindows(entries iter.Seq[manifest.Entry], getWindowBytes func() int) iter.Seq[[]exportPiece] {
 	return func(yield func([]exportPiece) bool) {
 		var pieces []exportPiece
 		byteCount := 0
-		for entry := range tree.All() {
+		for entry := range entries {
 			// A header, a PAX header, its records and the padding of the content.
 			byteCount += 4*tarBlockBytes + len(entry.Path) + len(entry.Target)
 			for index := range max(len(entry.Chunks), 1) {
 				if pieces = append(pieces, exportPiece{entry, index}); index < len(entry.Chunks) {
 					byteCount += entry.GetChunk(index).Size
 				}
-				if byteCount > exportWindowBytes-2*chunk.MaxSize {
+				if byteCount > getWindowBytes()-2*chunk.MaxSize {
 					if !yield(pieces) {
 						return
 					}
@@ -138,12 +159,19 @@ func (s *service) buildExportWindow(ctx context.Context, p *pin, pieces []export
 
 // newTarHeader uses PAX, which keeps nanoseconds and long names. Directories get directoryNanos, since they store no time.
 func newTarHeader(entry manifest.Entry, directoryNanos int64) *tar.Header {
-	header := &tar.Header{Typeflag: tar.TypeReg, Name: entry.Path, Mode: int64(entry.Mode), Size: entry.Size, ModTime: time.Unix(0, entry.ModifiedNanos), Format: tar.FormatPAX}
+	header := &tar.Header{
+		Typeflag: tar.TypeReg, Name: entry.Path, Mode: int64(entry.Mode), Size: entry.Size, ModTime: time.Unix(0, entry.ModifiedNanos), Format: tar.FormatPAX,
+	}
 	switch entry.Kind {
 	case manifest.Directory:
-		header.Typeflag, header.Name, header.ModTime = tar.TypeDir, entry.Path+"/", time.Unix(0, directoryNanos)
+		if header.Typeflag, header.Name = tar.TypeDir, entry.Path+"/"; entry.ModifiedNanos == 0 {
+			header.ModTime = time.Unix(0, directoryNanos)
+		}
 	case manifest.Symlink:
 		header.Typeflag, header.Linkname, header.Mode = tar.TypeSymlink, entry.Target, 0o777
+	}
+	if !utf8.ValidString(header.Name) || !utf8.ValidString(header.Linkname) {
+		header.PAXRecords = map[string]string{"hdrcharset": "BINARY"} // PAX names are UTF-8 otherwise, and bsdtar fails to convert them.
 	}
 	return header
 }

@@ -8,17 +8,20 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/environment"
 	"github.com/quillfern/snapws/internal/executor/fetch"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -27,8 +30,16 @@ func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.Moun
 	if err != nil {
 		return nil, err
 	}
-	if earlier := s.findKeyedMount(ctx, request); earlier != nil {
-		return s.describeMount(earlier), nil
+	if request.GetRequestKey() != "" {
+		unlock, err := s.lockMountKey(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+		record.Request = resolveMountRequest(request, record)
+		if earlier, err := s.replayMount(ctx, record.GetRequest()); earlier != nil || err != nil {
+			return earlier, err
+		}
 	}
 	m, err := s.mounts.reserve(ctx, string(record.GetDirectory()))
 	if err != nil {
@@ -36,29 +47,30 @@ func (s *service) Mount(ctx context.Context, request *pb.MountRequest) (*pb.Moun
 	}
 	defer m.release()
 	if m.instance != nil {
-		if earlier := s.findKeyedMount(ctx, request); earlier != nil {
-			return s.describeMount(earlier), nil
-		}
 		return nil, apierror.New(apierror.InvalidArgument, "%q is already a mount of workspace %q; unmount it first", m.directory, m.record.GetWorkspace().GetName())
 	}
-	next, err := s.openInstance(ctx, record, &pb.OpenMount{Workspace: request.GetWorkspace(), Generation: request.GetGeneration()})
-	if err == nil {
-		err = s.publishInstance(ctx, next)
+	if err := cmp.Or(s.checkNotCanceled(record), s.openMountSocket(m, record)); err != nil {
+		s.mounts.remove(m)
+		return nil, err
 	}
+	next, err := s.createInstance(ctx, record, request)
 	if err != nil {
 		s.mounts.remove(m)
 		return nil, err
 	}
 	m.instance = next
-	info := s.describeMount(&mountStatus{id: next.id, record: next.record})
+	s.renewMount(m)
+	info := s.describeMount(&mountStatus{id: next.id, record: next.record, view: next.view, rebasedGeneration: next.commitState.GetRebased().GetGeneration()})
 	info.MissingBytes = next.view.AwaitedBytes()
+	// A download that has just ended leaves the mount dependent on the device server all the same.
+	info.Incomplete = info.Incomplete || len(next.record.GetReadDependencies()) > 0
 	return info, nil
 }
 
 // newMountRecord validates a request and returns the part of its record that does not depend on storage.
 func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) (*pb.LocalMount, error) {
 	directory, err := cleanDirectory(request.GetDirectory())
-	if err = cmp.Or(err, manifest.ValidateName("workspace", request.GetWorkspace())); err != nil {
+	if err = cmp.Or(err, manifest.ValidateName("workspace", request.GetWorkspace()), validateTTL(request.GetTtlNs())); err != nil {
 		return nil, err
 	}
 	caller := getCaller(ctx)
@@ -68,29 +80,34 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 	if manifest.IsWithin(directory, s.dataDirectory) {
 		return nil, apierror.New(apierror.InvalidArgument, "%q is inside the executor's data directory", directory)
 	}
+	socketPath, err := s.resolveSocketPath(request.GetMountSocket(), directory, caller)
+	if err != nil {
+		return nil, err
+	}
 	creator := &pb.Owner{Uid: caller.UID, Gid: caller.GID}
 	owner := cmp.Or(request.GetOwner(), creator)
 	if caller.UID != 0 && !proto.Equal(owner, creator) {
-		return nil, apierror.New(apierror.PermissionDenied, "only root may mount for another owner: the caller is %d:%d and the owner is %d:%d", caller.UID, caller.GID, owner.GetUid(), owner.GetGid())
+		return nil, apierror.New(apierror.PermissionDenied, "only root may mount for another owner: the caller is %d:%d and the owner is %d:%d",
+			caller.UID, caller.GID, owner.GetUid(), owner.GetGid())
+	}
+	if err := cmp.Or(environment.CheckCaller(caller), environment.CheckOwner(owner.GetUid())); err != nil {
+		return nil, err
+	}
+	sizeLimit, err := s.sizeLimits.resolve(request.GetSizeLimit())
+	if err != nil {
+		return nil, err
+	}
+	cgroupPath, err := resolveCgroup(request, caller)
+	if err != nil {
+		return nil, err
 	}
 	return &pb.LocalMount{
-		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), Lazy: request.GetLazy() && s.backend.Name() != copyBackend, Owner: owner, Creator: creator, CreatorGroups: caller.Groups,
+		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), OnDemand: !request.GetComplete(),
+		Owner: owner, Creator: creator, CreatorGroups: caller.Groups,
+		TtlNs: request.GetTtlNs(), DiscardsOnExpiry: request.GetDiscardsOnExpiry(), CallId: getCallID(ctx),
 		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(), MountedNs: time.Now().UnixNano(),
+		MountSocket: socketPath, Cgroup: cgroupPath, SizeLimit: sizeLimit,
 	}, s.store.CheckSpace(0)
-}
-
-// findKeyedMount returns the mount that an earlier request with the same key made, while it exists.
-func (s *service) findKeyedMount(ctx context.Context, request *pb.MountRequest) *mountStatus {
-	if request.GetRequestKey() == "" {
-		return nil
-	}
-	for _, m := range s.mounts.list() {
-		status := m.status.Load()
-		if status != nil && status.record.GetRequestKey() == request.GetRequestKey() && status.record.GetWorkspace().GetName() == request.GetWorkspace() && mayUse(ctx, status.record) {
-			return status
-		}
-	}
-	return nil
 }
 
 // A pin is a generation that storage keeps until the session closes mountID.
@@ -105,6 +122,7 @@ func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error)
 	if err := manifest.ValidateName("workspace", open.GetWorkspace()); err != nil {
 		return nil, err
 	}
+	progress.From(ctx).Enter(progress.PhasePin)
 	proposal := &pb.ProposeRequest{}
 	if workspaceID, ok := s.workspaceIDs.Get(open.GetWorkspace()); ok {
 		proposal.CachedWorkspaceId, proposal.CachedGeneration = workspaceID.Bytes(), uint64(s.fetcher.GetCachedGeneration(workspaceID))
@@ -118,11 +136,13 @@ func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error)
 		response, err := s.storage.Propose(ctx, proposal)
 		p := &pin{mountID: mountID, result: response.GetResult()}
 		if err == nil {
-			p.request, err = newFetchRequest(p.result.GetWorkspace(), p.result.GetGeneration().GetGeneration(), p.result.GetGeneration().GetDigest(), p.result.GetIndex())
+			p.request, err = newFetchRequest(p.result.GetWorkspace(), p.result.GetGeneration().GetGeneration(),
+				p.result.GetGeneration().GetDigest(), p.result.GetIndex())
 		}
 		if err == nil {
 			p.request.CatchUp, p.request.CatchUpFrom = response.GetCatchUp(), manifest.Generation(proposal.GetCachedGeneration())
-			p.request.TotalBytes = p.result.GetGeneration().GetTotalBytes()
+			p.request.DigestKey, p.request.KeyedDigest = manifest.ParseDigestKey(p.result.GetDigestKey()), p.result.GetGeneration().GetKeyedDigest()
+			p.request.TotalBytes, p.request.EntryCount = p.result.GetGeneration().GetTotalBytes(), p.result.GetGeneration().GetEntryCount()
 			s.workspaceIDs.Add(open.GetWorkspace(), p.request.WorkspaceID)
 			return p, nil
 		}
@@ -140,39 +160,86 @@ func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error)
 func newFetchRequest(workspace *pb.WorkspaceInfo, generation uint64, digest []byte, index uint64) (fetch.Request, error) {
 	workspaceID, err := id.FromBytes[id.Workspace](workspace.GetId())
 	if err != nil || len(digest) != len(manifest.Digest{}) {
-		return fetch.Request{}, fmt.Errorf("generation %d of workspace %q has a malformed ID %x or digest %x", generation, workspace.GetName(), workspace.GetId(), digest)
+		return fetch.Request{}, fmt.Errorf("generation %d of workspace %q has a malformed ID %x or digest %x",
+			generation, workspace.GetName(), workspace.GetId(), digest)
 	}
-	return fetch.Request{WorkspaceID: workspaceID, Generation: manifest.Generation(generation), Digest: manifest.Digest(digest), MinIndex: index}, nil
+	return fetch.Request{
+		WorkspaceID: workspaceID, RootID: getRootID(workspace), Generation: manifest.Generation(generation), Digest: manifest.Digest(digest), MinIndex: index,
+	}, nil
+}
+
+// getRootID returns zero unless workspace is a fork.
+func getRootID(workspace *pb.WorkspaceInfo) id.Workspace {
+	rootID, _ := id.FromBytes[id.Workspace](workspace.GetRootId())
+	return rootID
 }
 
 // openInstance pins a generation, completes record with it, and brings it into the cache.
 func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open *pb.OpenMount) (*instance, error) {
 	open.Labels = record.GetLabels()
-	p, err := s.openPin(ctx, open)
+	finishPinning, err := s.mounting.admit(ctx)
 	if err != nil {
+		return nil, err
+	}
+	p, err := s.openPin(ctx, open)
+	if finishPinning(); err != nil {
 		return nil, err
 	}
 	record.Id, record.PublicId = p.mountID.Bytes(), cmp.Or(record.GetPublicId(), p.mountID.String())
 	record.Workspace, record.Index = p.result.GetWorkspace(), p.result.GetIndex()
 	record.Generation, record.Digest = uint64(p.request.Generation), p.request.Digest[:]
+	record.DigestKey, record.KeyedDigest = p.result.GetDigestKey(), p.request.KeyedDigest
 	next := &instance{id: p.mountID, record: record}
-	if next.ledger, err = s.writer.OpenLedger(&mountstore.Mount{ID: p.mountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
-		p.request.Holder, p.request.Lazy, p.request.Prepare = p.mountID, record.GetLazy(), s.backend.Prepare
-		next.view, err = s.fetcher.OpenView(ctx, p.request)
+	if next.commitState, err = s.writer.OpenCommitState(&mountstore.Mount{ID: p.mountID, Record: record, CommitState: &pb.CommitState{}}); err == nil {
+		next.view, err = s.fetcher.OpenView(ctx, s.addViewOptions(p.request, p.mountID, record.GetOnDemand()))
 	}
 	if err != nil {
 		s.session.CloseMount(p.mountID)
 		return nil, err
 	}
-	next.ledger.SetBase(next.getBase())
+	record.ReadDependencies = next.view.ListReadDependencies()
+	next.commitState.SetBase(next.getBase())
 	return next, nil
+}
+
+func (s *service) addViewOptions(request fetch.Request, holder id.Mount, isOnDemand bool) fetch.Request {
+	request.Holder, request.OnDemand = holder, isOnDemand && s.supportsOnDemand
+	if preparer, ok := s.backend.(snapshot.TreePreparer); ok {
+		request.OnColdTree = func(tree manifest.Tree) { preparer.PrepareTree(request.WorkspaceID, tree) }
+	}
+	request.OnComplete = func(view *fetch.View) { s.backend.Prepare(view) }
+	return request
+}
+
+// mountSnapshot builds the layers while it checks that their missing content has a source (P5), and then mounts them.
+func (s *service) mountSnapshot(ctx context.Context, i *instance, spec snapshot.Spec) (err error) {
+	if !i.view.IsComplete() {
+		var preparation sync.WaitGroup
+		preparation.Go(func() { s.backend.Prepare(i.view) })
+		err := i.view.CheckReachable(ctx)
+		if preparation.Wait(); err != nil {
+			return err
+		}
+	}
+	if err := s.mounting.acquire(ctx); err != nil {
+		return err
+	}
+	defer s.mounting.release()
+	beforeCopy, finishCopy := s.guardCopy(spec.Target, spec.UID)
+	spec.BeforeCopy = beforeCopy
+	i.snapshot, err = s.backend.Mount(ctx, spec)
+	finishCopy(err == nil)
+	return err
 }
 
 func (s *service) newSpec(i *instance) snapshot.Spec {
 	record := i.record
 	return snapshot.Spec{
-		ID: i.id, Target: string(record.GetDirectory()), Base: i.view, ReadOnly: record.GetReadOnly(), Lazy: record.GetLazy(),
-		UID: record.GetOwner().GetUid(), GID: record.GetOwner().GetGid(),
+		ID: i.id, Target: string(record.GetDirectory()), Base: i.view, ReadOnly: record.GetReadOnly(), HasDeadLower: record.GetLazy(),
+		UID: record.GetOwner().GetUid(), GID: record.GetOwner().GetGid(), SizeLimit: record.GetSizeLimit(),
+		TracksFiles: len(record.GetWorkspace().GetRules().GetExclude()) > 0,
+		// A resumed mount starts with changes even if it is read-only, and can inherit exempt bytes.
+		IsUpdatable: len(record.GetCgroup()) > 0 || record.GetCheckpoint() != "", ExemptBytes: i.commitState.GetRebased().GetExemptBytes(),
 		Caller: snapshot.Credentials{UID: record.GetCreator().GetUid(), GID: record.GetCreator().GetGid(), Groups: record.GetCreatorGroups()},
 	}
 }
@@ -180,14 +247,9 @@ func (s *service) newSpec(i *instance) snapshot.Spec {
 // publishInstance mounts a new instance while its record is synced. After a crash, recovery removes
 // a record without a snapshot and a snapshot without a record: no client has seen either.
 func (s *service) publishInstance(ctx context.Context, next *instance) (err error) {
-	if s.mounting.Acquire(ctx, 1) != nil {
-		s.closeInstance(next)
-		return apierror.New(apierror.Busy, "the call ended while the executor was creating its limit of %d mounts", maxConcurrentMountChanges)
-	}
 	stored := make(chan error, 1)
 	go func() { stored <- s.store.Add(next.id, next.record) }()
-	next.snapshot, err = s.backend.Mount(ctx, s.newSpec(next))
-	s.mounting.Release(1)
+	err = s.mountSnapshot(ctx, next, s.newSpec(next))
 	if storeErr := <-stored; err == nil {
 		if err = cmp.Or(storeErr, next.checkCopiedBytes(), checkVisibleToCaller(ctx, string(next.record.GetDirectory()))); err != nil {
 			err = errors.Join(err, next.snapshot.Unmount(context.WithoutCancel(ctx), nil))
@@ -204,7 +266,8 @@ func (s *service) closeInstance(i *instance) {
 	if err := s.store.Delete(i.id); err != nil {
 		slog.Error("cannot delete the record of a mount; the next start removes it", "mount_id", i.id, "error", err)
 	}
-	i.ledger.Close()
+	i.commitState.Close()
+	i.setRebasedView(nil)
 	if i.view != nil {
 		i.view.Release()
 	} else if err := s.fetcher.ReleaseHolder(i.id); err != nil {
@@ -214,36 +277,48 @@ func (s *service) closeInstance(i *instance) {
 }
 
 func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
+		return nil, err
+	}
 	m, err := s.acquireResolved(ctx, request.GetDirectory())
 	if err != nil {
 		return nil, err
 	}
 	defer m.release()
+	if request.GetUnlessRenewed() {
+		if err := s.checkNotRenewed(m); err != nil {
+			return nil, err
+		}
+	}
+	if request.GetDiscard() {
+		return &pb.UnmountResponse{}, s.endMount(ctx, m, nil)
+	}
+	return &pb.UnmountResponse{}, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
+}
+
+// endMount unmounts an acquired mount that has no pending commit. A nil check discards its changes.
+func (s *service) endMount(ctx context.Context, m *mount, check func(*snapshot.Capture) error) (err error) {
 	if err := s.recoverMount(ctx, m); m.isRemoved {
-		return &pb.UnmountResponse{}, nil
-	} else if err != nil && !request.GetDiscard() {
-		return nil, err
+		return nil
+	} else if err != nil && check != nil {
+		return err
 	}
 	if s.unmounting.Acquire(ctx, 1) != nil {
-		return nil, apierror.New(apierror.Busy, "the call ended while the executor was removing its limit of %d mounts", maxConcurrentMountChanges)
+		return apierror.New(apierror.Busy, "the call ended while the executor was removing its limit of %d mounts", maxConcurrentMountChanges)
 	}
-	switch {
-	case m.snapshot == nil:
+	if m.snapshot == nil {
 		err = s.discardUnrecovered(m)
-	case request.GetDiscard():
-		err = m.snapshot.Unmount(ctx, nil)
-	default:
-		err = m.snapshot.Unmount(ctx, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
+	} else {
+		err = m.snapshot.Unmount(ctx, check)
 	}
-	if s.unmounting.Release(1); err != nil {
-		return nil, err
+	if s.unmounting.Release(1); err == nil {
+		s.removeMount(m)
 	}
-	s.removeMount(m)
-	return &pb.UnmountResponse{}, nil
+	return err
 }
 
 func (m *mount) checkSaved(ctx context.Context, capture *snapshot.Capture) error {
-	changes, _, err := m.ledger.ListChanges(ctx, capture)
+	changes, _, err := m.commitState.ListChanges(ctx, capture)
 	if err != nil || len(changes) == 0 {
 		return err
 	}
@@ -260,11 +335,19 @@ func (s *service) ListMounts(ctx context.Context, _ *pb.ListMountsRequest) (*pb.
 	return response, nil
 }
 
-func (s *service) SetDraining(ctx context.Context, request *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+func checkMayDrain(ctx context.Context) error {
 	if userID := getCaller(ctx).UID; userID != 0 && int(userID) != os.Geteuid() {
-		return nil, apierror.New(apierror.PermissionDenied, "only root or the executor's user may drain it, and the caller is user %d", userID)
+		return apierror.New(apierror.PermissionDenied, "only root or the executor's user may drain it, and the caller is user %d", userID)
+	}
+	return nil
+}
+
+func (s *service) SetDraining(ctx context.Context, request *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
+	if err := checkMayDrain(ctx); err != nil {
+		return nil, err
 	}
 	s.mounts.isDraining.Store(request.GetDraining())
+	s.fetcher.SetDraining(ctx, request.GetDraining())
 	return &pb.SetDrainingResponse{MountCount: uint32(len(s.mounts.list()))}, nil
 }
 
@@ -272,21 +355,30 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	record := status.record
 	info := &pb.MountInfo{
 		MountId: record.GetPublicId(), Directory: record.GetDirectory(), Workspace: record.GetWorkspace().GetName(),
-		Generation: record.GetGeneration(), Labels: record.GetLabels(), Backend: record.GetBackend(), MountedNs: record.GetMountedNs(),
+		Generation: max(record.GetGeneration(), status.rebasedGeneration), Labels: record.GetLabels(), Backend: record.GetBackend(), MountedNs: record.GetMountedNs(),
+		MountSocket: record.GetMountSocket(), Cgroup: record.GetCgroup(), SizeLimit: record.GetSizeLimit(),
 	}
+	info.Checkpoint, info.TtlNs = record.GetCheckpoint(), record.GetTtlNs()
 	var damage error
 	if status.base != nil {
 		damage = status.base.CheckIntegrity()
 	}
+	info.Incomplete = status.view == nil || !status.view.IsComplete()
+	hasReadFailed, _ := s.hasReadFailed(record) // A commit reports that the records cannot be read.
 	switch {
 	case status.recoveryErr != nil:
 		info.Problem = status.recoveryErr.Error()
+	case hasReadFailed:
+		info.Problem = readFailureProblem
 	case damage != nil:
 		info.Problem = fmt.Sprintf("its base is damaged, so it cannot commit new content: %v", damage)
 	case status.hasPending:
 		info.Problem = "the outcome of its last commit is unknown; commit again to get it"
 	case s.session.IsExpired(status.id, record.GetIndex()):
 		info.Problem = "its lease expired; rebase it, or commit it with --to-fork"
+	}
+	if problem := s.describeExpiry(status); problem != "" {
+		info.Problem = strings.TrimPrefix(info.GetProblem()+"; "+problem, "; ")
 	}
 	info.Problem = strings.ToValidUTF8(info.GetProblem(), "\uFFFD")
 	return info
@@ -310,7 +402,8 @@ func (s *service) acquireMount(ctx context.Context, directory []byte) (*mount, e
 	if m.isRemoved {
 		err = newNotMountedError(m.directory)
 	} else if !mayUse(ctx, m.record) {
-		err = apierror.New(apierror.PermissionDenied, "the mount at %q belongs to user %d, and the caller is user %d", m.directory, m.record.GetOwner().GetUid(), getCaller(ctx).UID)
+		err = apierror.New(apierror.PermissionDenied, "the mount at %q belongs to user %d, and the caller is user %d",
+			m.directory, m.record.GetOwner().GetUid(), getCaller(ctx).UID)
 	}
 	if err != nil {
 		m.release()
@@ -325,7 +418,7 @@ func (s *service) acquireResolved(ctx context.Context, directory []byte) (*mount
 	if err != nil {
 		return nil, err
 	}
-	if err := m.ledger.ResolvePending(ctx); err != nil {
+	if err := m.commitState.ResolvePending(ctx); err != nil {
 		m.release()
 		return nil, err
 	}

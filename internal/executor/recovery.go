@@ -10,13 +10,21 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-// Recovery resumes mounts and never commits: a pending commit is sent again only when a client asks about its mount.
+// Recovery gives each stored mount its snapshot again, after a restart or a reboot. A mount that cannot be recovered yet is retried
+// in the background, and delays no other. Invariants:
+//
+//   - The session holds every stored mount's ID before its first renewal, which would otherwise release that pin.
+//   - A rebase that was interrupted leaves several records for one directory. The one whose snapshot is published stays.
+//   - A record is removed only if its snapshot was never published or has ended. After any other failure, the mount keeps its changes (I6).
+//   - Recovery never commits: a pending commit is sent again only when a client asks about its mount.
 
 const (
 	// startupRecoveryTimeout bounds how long recovery delays the socket. Later calls wait for their own mount only.
@@ -29,16 +37,29 @@ var errNotRecovered = apierror.New(apierror.Unavailable, "the executor restarted
 
 // loadMounts fills the mount table from the store, and holds every stored ID before the session's first renewal.
 func (s *service) loadMounts() error {
+	s.devices.SetRegenerator(s.fetcher.RegenerateFile)
 	mounts, err := s.store.Load()
 	if err != nil {
 		return err
 	}
 	isStored := map[id.Mount]bool{}
 	for _, stored := range mounts {
+		if stored.Record.GetIsResuming() { // No client has seen it.
+			if err := s.backend.Discard(stored.ID, string(stored.Record.GetDirectory())); err != nil {
+				slog.Error("cannot remove a mount that was being resumed", "directory", string(stored.Record.GetDirectory()), "error", err)
+			}
+			if err := s.store.Delete(stored.ID); err != nil {
+				return err
+			}
+			continue
+		}
 		if err := s.loadMount(stored); err != nil {
 			return err
 		}
 		isStored[stored.ID] = true
+	}
+	if len(mounts) == 0 {
+		s.devices.ForgetFailures()
 	}
 	hasEnded, err := s.store.LoadTombstones()
 	if err != nil {
@@ -54,7 +75,7 @@ func (s *service) loadMounts() error {
 	if err = errors.Join(err, discardErr); err != nil {
 		slog.Error("cannot remove the snapshots that have no record", "error", err)
 	}
-	return nil
+	return s.thawUnowned()
 }
 
 func (s *service) loadMount(stored *mountstore.Mount) error {
@@ -62,19 +83,20 @@ func (s *service) loadMount(stored *mountstore.Mount) error {
 		return fmt.Errorf("the mount at %q was made by the %s backend, and this executor uses %s; start it with --backend %s and unmount first",
 			stored.Record.GetDirectory(), name, s.backend.Name(), name)
 	}
-	ledger, err := s.writer.OpenLedger(stored)
+	commitState, err := s.writer.OpenCommitState(stored)
 	if err != nil {
 		return err
 	}
+	commitState.MarkRecovered()
 	s.session.Hold(stored.ID)
-	loaded := &instance{id: stored.ID, record: stored.Record, ledger: ledger}
+	loaded := &instance{id: stored.ID, record: stored.Record, commitState: commitState}
 	directory := string(stored.Record.GetDirectory())
 	m := s.mounts.get(directory)
 	if m == nil {
 		m = s.mounts.add(directory)
 		m.instance, m.recoveryErr = loaded, errNotRecovered
 	} else {
-		m.rivals = append(m.rivals, loaded)
+		m.alternatives = append(m.alternatives, loaded)
 	}
 	m.publishStatus()
 	return nil
@@ -146,12 +168,14 @@ func (s *service) recoverMount(ctx context.Context, m *mount) error {
 					s.closeInstance(other)
 				}
 			}
-			m.instance, m.rivals, m.recoveryErr = candidate, nil, nil
+			m.instance, m.alternatives, m.recoveryErr = candidate, nil, nil
+			s.thawAfterRecovery(m, nil)
+			s.recoverRebasedView(ctx, candidate)
 			return nil
 		}
 		failure = cmp.Or(failure, err)
 	}
-	if failure != nil {
+	if s.thawAfterRecovery(m, failure); failure != nil {
 		m.recoveryErr = fmt.Errorf("cannot recover the mount at %q, whose changes are kept: %w", m.directory, failure)
 		return m.recoveryErr
 	}
@@ -166,22 +190,39 @@ func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished
 		if err != nil {
 			return false, err
 		}
-		request.Holder, request.Lazy = i.id, i.record.GetLazy()
+		request.DigestKey, request.KeyedDigest = manifest.ParseDigestKey(i.record.GetDigestKey()), i.record.GetKeyedDigest()
+		// A mount that began complete stays so.
+		request = s.addViewOptions(request, i.id, len(i.record.GetReadDependencies()) > 0 || i.record.GetLazy())
 		if i.view, err = s.fetcher.RecoverView(ctx, request); apierror.HasCode(err, apierror.NotFound) {
 			return false, apierror.New(apierror.BaseExpired, "the cache lost generation %d and storage has collected it (%v); the changed files are under %q",
 				i.record.GetGeneration(), err, s.mountDirectory)
 		} else if err != nil {
 			return false, err
 		}
-		i.ledger.SetBase(i.getBase())
+		i.commitState.SetBase(i.getBase())
+	}
+	if err := s.addReadDependencies(i); err != nil {
+		return false, err
 	}
 	recovered, err := s.backend.Recover(ctx, s.newSpec(i))
-	if err == nil {
-		i.snapshot = recovered
-	} else if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return err == nil, err
+	if err := s.recoverLiveRebase(i, recovered); err != nil {
+		return false, err
+	}
+	i.snapshot = recovered
+	s.checkOutages(i)
+	if i.record.GetLazy() {
+		record := proto.CloneOf(i.record)
+		record.Lazy, record.OnDemand = false, true
+		if err := s.replaceRecord(i, record); err != nil {
+			slog.Warn("the next start replaces this mount again", "directory", string(record.GetDirectory()), "error", err)
+		}
+	}
+	return true, nil
 }
 
 // discardUnrecovered deletes the snapshots of a mount that recovery failed for.
@@ -189,6 +230,7 @@ func (s *service) discardUnrecovered(m *mount) (err error) {
 	for _, i := range m.listInstances() {
 		err = errors.Join(err, s.backend.Discard(i.id, m.directory))
 	}
+	s.thawAfterRecovery(m, nil)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/socketpath"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/platform/socketpath"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
@@ -80,19 +81,20 @@ func shareWithGroup(path, groupName string) error {
 	return errors.Join(os.Chown(path, -1, groupID), os.Chmod(path, 0o660))
 }
 
-// serveSocket returns once ctx has ended and no call is running.
-func (s *service) serveSocket(ctx context.Context, listener net.Listener) error {
-	path, handler := pbconnect.NewExecutorServiceHandler(s,
-		apierror.WithInterceptor(), connect.WithInterceptors(s.calls), connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCompression("gzip", nil, nil), // Compression only costs time on a local socket.
+// newHandler returns the handler of the executor's socket and of the mount sockets.
+func (s *service) newHandler() http.Handler {
+	_, handler := pbconnect.NewExecutorServiceHandler(s,
+		apierror.WithInterceptor(), connect.WithInterceptors(s.calls, streamAuthorizer{authorizeMountSocket}, connect.UnaryInterceptorFunc(s.reportRunCalls)),
+		transport.WithRequestChecks(), connect.WithReadMaxBytes(maxRequestBytes),
 	)
-	mux := http.NewServeMux()
-	mux.Handle(path, handler)
-	server := &http.Server{Handler: mux, ConnContext: addCaller, Protocols: &http.Protocols{}}
+	return handler
+}
+
+func newSocketServer(handler http.Handler) *http.Server {
+	server := &http.Server{Handler: handler, ConnContext: addCaller, Protocols: &http.Protocols{}}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	defer s.calls.stop()
-	return transport.ServeHTTP(ctx, listener, server)
+	return server
 }
 
 type callerKey struct{}
@@ -105,8 +107,9 @@ func addCaller(ctx context.Context, connection net.Conn) context.Context {
 	}
 	_ = raw.Control(func(descriptor uintptr) { // Without credentials every call is refused.
 		if peer, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
-			ctx = context.WithValue(ctx, callerKey{}, snapshot.Credentials{UID: peer.Uid, GID: peer.Gid, Groups: getPeerGroups(descriptor)})
-			ctx = context.WithValue(ctx, callerProcessKey{}, peer.Pid)
+			ctx = context.WithValue(ctx, callerKey{}, snapshot.Credentials{
+				UID: peer.Uid, GID: peer.Gid, Groups: getPeerGroups(descriptor), ProcessID: cmp.Or(peer.Pid, snapshot.UnknownProcess),
+			})
 		}
 	})
 	return ctx
@@ -117,7 +120,9 @@ func getPeerGroups(descriptor uintptr) []uint32 {
 	const maxPeerGroups, groupSize = 1024, 4
 	var groups [maxPeerGroups]uint32
 	length := uint32(maxPeerGroups * groupSize)
-	if _, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PEERGROUPS, uintptr(unsafe.Pointer(&groups)), uintptr(unsafe.Pointer(&length)), 0); errno != 0 {
+	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, descriptor, unix.SOL_SOCKET, unix.SO_PEERGROUPS,
+		uintptr(unsafe.Pointer(&groups)), uintptr(unsafe.Pointer(&length)), 0)
+	if errno != 0 {
 		return nil
 	}
 	return slices.Clone(groups[:length/groupSize])

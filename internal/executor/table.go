@@ -3,6 +3,7 @@ package executor
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -10,14 +11,17 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/fetch"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -30,28 +34,33 @@ var errDraining = apierror.New(apierror.Unavailable, "the executor is draining, 
 
 // An instance is a directory's mount at one generation. A rebase replaces it.
 type instance struct {
-	id     id.Mount
-	record *pb.LocalMount
-	ledger *writeback.Ledger
+	id          id.Mount
+	record      *pb.LocalMount
+	commitState *writeback.CommitState
 	// view and snapshot are nil until a stored instance is recovered.
 	view     *fetch.View
 	snapshot snapshot.Mount
+	// rebasedView is the generation of the last live rebase, or nil.
+	rebasedView *fetch.View
 }
 
 const copyBackend = "copy"
 
 // verifiedBase is the base of a mount that damage to the cache cannot reach. The copy
-// backend has its own copy of every file, and a lazy mount verifies each chunk that it serves.
+// backend has its own copy of every file.
 type verifiedBase struct{ *fetch.View }
 
-func (verifiedBase) CheckIntegrity() error { return nil }
+func (verifiedBase) CheckIntegrity() error             { return nil }
+func (verifiedBase) VerifyChunks(iter.Seq[chunk.Hash]) {}
 
 // getBase returns nil while the instance has no view.
 func (i *instance) getBase() writeback.Base {
 	switch {
 	case i.view == nil:
 		return nil
-	case i.record.GetBackend() == copyBackend, i.record.GetLazy():
+	case i.record.GetInheritedDamage() != "":
+		return damagedBase{i.view, i.record.GetInheritedDamage()}
+	case i.record.GetBackend() == copyBackend:
 		return verifiedBase{i.view}
 	default:
 		return i.view
@@ -73,29 +82,44 @@ type mount struct {
 	directory string
 	lock      chan struct{}
 	// status is what other calls may read without the lock. It is nil until the mount is published.
-	status atomic.Pointer[mountStatus]
+	status      atomic.Pointer[mountStatus]
+	preparation preparation
+	expiry      expiry
 
 	// The lock guards the other fields.
 	*instance
-	// rivals are the other stored instances of the directory after an interrupted rebase, until recovery finds the published one.
-	rivals []*instance
+	// alternatives are the other stored instances of the directory after an interrupted rebase, until recovery finds the published one.
+	alternatives []*instance
 	// recoveryErr says why the instance has no snapshot.
 	recoveryErr error
 	isRemoved   bool
+	// socket is nil for a mount without one.
+	socket *mountSocket
+	// finishAfterCall, if set, runs in the background when the present call ends, and before the next one begins.
+	finishAfterCall func()
 }
 
 type mountStatus struct {
 	id          id.Mount
 	record      *pb.LocalMount
+	view        *fetch.View
 	base        writeback.Base
 	hasPending  bool
+	expiry      *expiry
 	recoveryErr error
+	// rebasedGeneration is that of the last live rebase, or 0.
+	rebasedGeneration uint64
 }
 
-func (m *mount) listInstances() []*instance { return append([]*instance{m.instance}, m.rivals...) }
+func (m *mount) listInstances() []*instance {
+	return append([]*instance{m.instance}, m.alternatives...)
+}
 
 func (m *mount) getStatus() *mountStatus {
-	return &mountStatus{id: m.id, record: m.record, base: m.getBase(), hasPending: m.ledger.HasPending(), recoveryErr: m.recoveryErr}
+	return &mountStatus{
+		id: m.id, record: m.record, view: m.view, base: m.getBase(), hasPending: m.commitState.HasPending(), recoveryErr: m.recoveryErr,
+		rebasedGeneration: m.getRebasedGeneration(), expiry: &m.expiry,
+	}
 }
 
 func (m *mount) publishStatus() {
@@ -105,6 +129,7 @@ func (m *mount) publishStatus() {
 }
 
 func (m *mount) acquire(ctx context.Context) error {
+	defer m.preparation.interrupt()()
 	select {
 	case m.lock <- struct{}{}:
 		return nil
@@ -118,6 +143,11 @@ func (m *mount) acquire(ctx context.Context) error {
 
 func (m *mount) release() {
 	m.publishStatus()
+	if finish := m.finishAfterCall; finish != nil {
+		m.finishAfterCall = nil
+		go func() { finish(); m.release() }()
+		return
+	}
 	<-m.lock
 }
 
@@ -127,9 +157,17 @@ type mountTable struct {
 	mounts map[string]*mount
 	// isDraining refuses new entries.
 	isDraining atomic.Bool
+	// keyLocks maps the mountKey of each running call of Mount to a channel that is closed when the call ends.
+	keyLocks sync.Map
+	// canceledCalls has the request IDs that CancelMount has received.
+	canceledCalls *lru.Cache[string, struct{}]
+	clock         servingClock
 }
 
-func newMountTable() *mountTable { return &mountTable{mounts: map[string]*mount{}} }
+func newMountTable() *mountTable {
+	canceledCalls, _ := lru.New[string, struct{}](maxCanceledCalls) // It fails only for a size below 1.
+	return &mountTable{mounts: map[string]*mount{}, canceledCalls: canceledCalls}
+}
 
 // reserve returns the acquired mount at directory. If there was none, it adds one without an instance.
 func (t *mountTable) reserve(ctx context.Context, directory string) (*mount, error) {
@@ -221,6 +259,9 @@ func (t *mountTable) get(directory string) *mount {
 
 // remove takes an acquired mount out of the table.
 func (t *mountTable) remove(m *mount) {
+	if m.socket != nil {
+		m.socket.close()
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	m.isRemoved = true
@@ -239,6 +280,9 @@ func (t *mountTable) list() []*mount {
 
 func cleanDirectory(clientDirectory []byte) (string, error) {
 	directory := string(clientDirectory)
+	if len(directory) > manifest.MaxPathBytes {
+		return "", apierror.New(apierror.InvalidArgument, "directory %.80q... has %d bytes, and the limit is %d", directory, len(directory), manifest.MaxPathBytes)
+	}
 	if !filepath.IsAbs(directory) || strings.IndexByte(directory, 0) >= 0 {
 		return "", apierror.New(apierror.InvalidArgument, "directory %q must be an absolute path without NUL", directory)
 	}

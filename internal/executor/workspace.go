@@ -5,15 +5,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/session"
-	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/writeback"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/pathrules"
-	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -28,36 +29,51 @@ func (s *service) Create(ctx context.Context, request *pb.CreateRequest) (*pb.Cr
 	}
 	var capture writeback.CaptureFunc
 	if len(request.GetSourceDirectory()) > 0 {
-		directory, err := cleanDirectory(request.GetSourceDirectory())
-		if err != nil {
+		var err error
+		if capture, err = s.newSourceCapture(request.GetSourceDirectory()); err != nil {
 			return nil, err
 		}
-		capture = s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-			return snapshot.CaptureDirectory(ctx, directory, getCaller(ctx))
-		})
 	}
 	return s.writer.Import(ctx, &pb.CreateWorkspace{Name: request.GetWorkspace(), Author: s.getAuthor(ctx)}, request.GetRequestKey(), capture)
+}
+
+func validateTTL(ttlNanos int64) error {
+	if ttlNanos < 0 {
+		return apierror.New(apierror.InvalidArgument, "the TTL is %v, and must not be negative", time.Duration(ttlNanos))
+	}
+	return nil
 }
 
 func (s *service) Fork(ctx context.Context, request *pb.ForkRequest) (*pb.CreateResponse, error) {
 	if err := cmp.Or(manifest.ValidateName("workspace", request.GetSource()), manifest.ValidateName("workspace", request.GetWorkspace())); err != nil {
 		return nil, err
 	}
-	result, err := s.storage.Submit(ctx, &pb.Command{RequestKey: request.GetRequestKey(), Operation: &pb.Command_ForkWorkspace{ForkWorkspace: &pb.ForkWorkspace{
-		Source: request.GetSource(), Generation: request.GetGeneration(), Name: request.GetWorkspace(), WorkspaceId: id.New[id.Workspace]().Bytes(), Author: s.getAuthor(ctx),
-	}}})
+	if request.GetTtlNs() != 0 {
+		if err := cmp.Or(validateTTL(request.GetTtlNs()), s.storage.RequireVersion(ctx, format.StateVersion2, "a fork with a TTL")); err != nil {
+			return nil, err
+		}
+	}
+	fork := &pb.ForkWorkspace{
+		TtlNs:  request.GetTtlNs(),
+		Source: request.GetSource(), Generation: request.GetGeneration(), Name: request.GetWorkspace(),
+		WorkspaceId: id.New[id.Workspace]().Bytes(), Author: s.getAuthor(ctx),
+	}
+	result, err := s.storage.Submit(ctx, &pb.Command{
+		RequestKey: request.GetRequestKey(), RequestDescription: writeback.DescribeFork(fork), Operation: &pb.Command_ForkWorkspace{ForkWorkspace: fork},
+	})
 	if apierror.HasCode(err, apierror.UploadExpired) {
 		err = apierror.New(apierror.Unavailable, "the fork was interrupted: %w", err)
 	}
-	return writeback.NewCreateResponse(result), err
+	response := writeback.NewCreateResponse(result)
+	response.ExpiresNs = result.GetWorkspace().GetExpiresNs()
+	return response, err
 }
 
 func (s *service) Restore(ctx context.Context, request *pb.RestoreRequest) (*pb.GenerationResponse, error) {
 	if request.GetGeneration() == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "the generation to restore must be at least 1")
 	}
-	generation, err := s.writer.Restore(ctx, request, s.getAuthor(ctx))
-	return &pb.GenerationResponse{Generation: uint64(generation)}, err
+	return s.writer.Restore(ctx, request, s.getAuthor(ctx))
 }
 
 func (s *service) Tag(ctx context.Context, request *pb.TagRequest) (*pb.GenerationResponse, error) {
@@ -67,34 +83,40 @@ func (s *service) Tag(ctx context.Context, request *pb.TagRequest) (*pb.Generati
 	return &pb.GenerationResponse{Generation: result.GetGeneration().GetGeneration()}, err
 }
 
-// Delete is refused while a pin exists. Unmounts release their pins in the background, so a refusal is checked again for a short time.
 func (s *service) Delete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
-	for delay := session.MaxCloseDelay / 8; ; delay *= 2 {
-		result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_DeleteWorkspace{DeleteWorkspace: &pb.DeleteWorkspace{Workspace: request.GetWorkspace()}}})
-		if err == nil {
-			s.deletionIndex.Store(result.GetIndex())
-		}
-		if !apierror.HasCode(err, apierror.Busy) || delay > session.MaxCloseDelay || s.session.WaitForCloses(ctx, delay) != nil {
-			return result.GetWorkspace(), err
-		}
-	}
-}
-
-func (s *service) Undelete(ctx context.Context, request *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
-	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_UndeleteWorkspace{UndeleteWorkspace: &pb.UndeleteWorkspace{Workspace: request.GetWorkspace()}}})
+	deletion := &pb.DeleteWorkspace{Workspace: request.GetWorkspace()}
+	result, err := s.submitWhenUnpinned(ctx, &pb.Command{Operation: &pb.Command_DeleteWorkspace{DeleteWorkspace: deletion}})
 	return result.GetWorkspace(), err
 }
 
-func (s *service) Configure(ctx context.Context, request *pb.ConfigureRequest) (*pb.PathRules, error) {
-	if request.GetRules() == nil {
-		workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
-		return cmp.Or(workspace.GetRules(), &pb.PathRules{}), err
+func (s *service) Configure(ctx context.Context, request *pb.ConfigureRequest) (_ *pb.PathRules, err error) {
+	var workspace *pb.WorkspaceInfo
+	if request.GetRules() != nil {
+		workspace, err = s.setRules(ctx, request.GetWorkspace(), request.GetRules())
 	}
-	if _, err := pathrules.New(request.GetRules()); err != nil {
+	if err == nil && request.MaxBytes != nil {
+		workspace, err = s.setMaxBytes(ctx, request.GetWorkspace(), request.GetMaxBytes())
+	}
+	if err == nil && workspace == nil {
+		workspace, err = s.getWorkspace(ctx, request.GetWorkspace())
+	}
+	rules := cmp.Or(workspace.GetRules(), &pb.PathRules{})
+	rules.MaxBytes = workspace.GetMaxBytes()
+	return rules, err
+}
+
+func (s *service) setRules(ctx context.Context, workspace string, rules *pb.PathRules) (*pb.WorkspaceInfo, error) {
+	if _, err := pathrules.New(rules); err != nil {
 		return nil, err
 	}
-	_, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetRules{SetRules: &pb.SetRules{Workspace: request.GetWorkspace(), Rules: request.GetRules()}}})
-	return request.GetRules(), err
+	if len(rules.GetMerge()) > 0 {
+		if err := s.storage.RequireVersion(ctx, format.StateVersion2, "a merge rule"); err != nil {
+			return nil, err
+		}
+	}
+	rules.MaxBytes = 0
+	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetRules{SetRules: &pb.SetRules{Workspace: workspace, Rules: rules}}})
+	return result.GetWorkspace(), err
 }
 
 func (s *service) getWorkspace(ctx context.Context, name string) (*pb.WorkspaceInfo, error) {
@@ -110,11 +132,22 @@ func (s *service) getWorkspaceAt(ctx context.Context, name string, minIndex uint
 }
 
 func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
+	if request.GetDeleted() {
+		if err := s.storage.RequireVersion(ctx, format.StateVersion2, "listing deleted workspaces"); err != nil {
+			return nil, err
+		}
+	}
 	return writeback.Read(ctx, s.writer, storageAPI.ListWorkspaces, request)
 }
 
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
-	return writeback.Read(ctx, s.writer, storageAPI.ReadLog, request)
+	response, err := writeback.Read(ctx, s.writer, storageAPI.ReadLog, request)
+	for _, info := range response.GetGenerations() {
+		if len(info.GetKeyedDigest()) > 0 {
+			info.Digest = info.GetKeyedDigest() // Clients show digest.
+		}
+	}
+	return response, err
 }
 
 func (s *service) ListOpenMounts(ctx context.Context, request *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
@@ -131,21 +164,33 @@ func (s *service) GetClusterStatus(ctx context.Context, _ *pb.GetClusterStatusRe
 	return s.storage.GetClusterStatus(ctx)
 }
 
-func (s *service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffResponse, error) {
+func validateDiff(request *pb.DiffRequest) error {
 	if request.GetFromGeneration() == 0 || request.GetToGeneration() == 0 {
-		return nil, apierror.New(apierror.InvalidArgument, "generations start at 1, and the request has %d and %d", request.GetFromGeneration(), request.GetToGeneration())
+		return apierror.New(apierror.InvalidArgument, "generations start at 1, and the request has %d and %d", request.GetFromGeneration(), request.GetToGeneration())
+	}
+	return nil
+}
+
+func (s *service) Diff(ctx context.Context, request *pb.DiffRequest) (*pb.DiffResponse, error) {
+	if err := validateDiff(request); err != nil {
+		return nil, err
 	}
 	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
 	if err != nil {
 		return nil, err
 	}
-	read := &pb.ReadManifestRequest{WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration(), IgnoresTimes: true}
+	read := &pb.ReadManifestRequest{
+		WorkspaceId: workspace.GetId(), FromGeneration: request.GetFromGeneration(), ToGeneration: request.GetToGeneration(), IgnoresTimes: true, ListsTouches: true,
+	}
 	pages, err := storageclient.ConvertManifest(ctx, s.storage, read, func(page *pb.ManifestPage) (changes []*pb.PathChange, err error) {
 		if len(page.GetExisted()) != len(page.GetEntries()) {
 			return nil, errors.New("storage sent a difference whose lists have different lengths")
 		}
 		for index, entry := range page.GetEntries() {
-			changes = append(changes, writeback.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
+			changes = append(changes, manifest.NewPathChange(entry.GetPath(), page.GetExisted()[index], entry.GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT))
+			if index < len(page.GetIsTouched()) && page.GetIsTouched()[index] {
+				changes[index].Kind = manifest.TouchedKind
+			}
 		}
 		return changes, nil
 	})
@@ -193,6 +238,6 @@ func (s *service) Locate(ctx context.Context, request *pb.WorkspaceRequest) (*pb
 	if err != nil {
 		return nil, err
 	}
-	executors, err := s.fetcher.Locate(ctx, workspaceID)
+	executors, err := s.fetcher.Locate(ctx, workspaceID, getRootID(workspace))
 	return &pb.LocateResponse{Executors: executors}, err
 }

@@ -5,10 +5,10 @@ import (
 	"net/http"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -17,7 +17,6 @@ const (
 	// requestBudgetBytes bounds the bodies of the running requests. Each also pays for its goroutines and buffers.
 	requestBudgetBytes   = 256 << 20
 	requestOverheadBytes = 32 << 10
-	maxManifestStreams   = 16
 	// maxOpeningMounts bounds the new work that the leader starts at once. Further mounts wait in order and cost no processor time,
 	// so under overload the commits of running work and Raft's messages keep their latency. See journal/overload.md.
 	maxOpeningMounts = 64
@@ -40,7 +39,7 @@ func acquireCapacity(ctx context.Context, capacity *semaphore.Weighted, weight i
 	return nil
 }
 
-// admitCommand waits for the command's turn. The caller calls finish once the command has been applied.
+// admitCommand waits until the command may be proposed. The caller calls finish once the command has been applied.
 func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish func(), err error) {
 	if command.GetOpenMount() == nil {
 		return s.admitCommit(ctx, command.GetCommit())
@@ -59,7 +58,7 @@ func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish
 
 // limitRequestBytes refuses a request before its body is read, once the running ones fill the budget.
 func limitRequestBytes(next http.Handler) http.Handler {
-	budget, errorWriter := semaphore.NewWeighted(requestBudgetBytes), connect.NewErrorWriter()
+	budget := semaphore.NewWeighted(requestBudgetBytes)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
 		case pbconnect.StorageServiceReserveProcedure, pbconnect.StorageServiceGetNodeStatusProcedure:
@@ -67,7 +66,7 @@ func limitRequestBytes(next http.Handler) http.Handler {
 		default:
 			weight := requestOverheadBytes + max(request.ContentLength, 0)
 			if err := acquireCapacity(request.Context(), budget, weight); err != nil {
-				_ = errorWriter.Write(writer, request, apierror.ToConnect(err)) // The client is gone if this fails.
+				transport.WriteError(writer, request, err)
 				return
 			}
 			defer budget.Release(weight)

@@ -16,7 +16,7 @@ func TestMountsWaitInOrderAndCommitsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		s, mount := newService(Config{}, nil, nil, nil), &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{}}}
+		s, mount := newService(Config{}, nil, nil, nil, nil), &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{}}}
 		type admission struct {
 			index  int
 			finish func()

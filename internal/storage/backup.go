@@ -24,7 +24,7 @@ type backupService struct {
 }
 
 func (s backupService) HoldPacks(_ context.Context, request *pb.HoldPacksRequest) (*pb.HoldPacksResponse, error) {
-	return &pb.HoldPacksResponse{}, s.packs.HoldShards(request.GetBackupName(), request.GetRelease())
+	return &pb.HoldPacksResponse{LostMemberIds: s.replica.GetLostIDs()}, s.packs.HoldShards(request.GetBackupName(), request.GetRelease())
 }
 
 func (s backupService) ReadState(ctx context.Context, _ *pb.ReadStateRequest, stream *connect.ServerStream[pb.StatePage]) error {

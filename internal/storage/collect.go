@@ -3,7 +3,7 @@ package storage
 import (
 	"context"
 
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 

@@ -76,7 +76,9 @@ func (s *service) ListContendedPaths(context.Context, *pb.ListContendedPathsRequ
 			if err != nil {
 				return nil, err
 			} else if name != "" {
-				response.Paths = append(response.Paths, &pb.ContendedPath{Workspace: name, Path: []byte(path.path), ConflictCount: path.count, LastConflictNs: path.lastTime.UnixNano()})
+				response.Paths = append(response.Paths, &pb.ContendedPath{
+					Workspace: name, Path: []byte(path.path), ConflictCount: path.count, LastConflictNs: path.lastTime.UnixNano(),
+				})
 			}
 		}
 		return response, nil

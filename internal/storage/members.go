@@ -3,13 +3,13 @@ package storage
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/consensus"
-	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -20,6 +20,9 @@ func (s *service) AddMember(ctx context.Context, request *pb.AddMemberRequest) (
 	if err := checkAdministrator(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.replica.client.GetDenylist().Check(request.GetMember().GetName()); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%s; issue an identity with a new name", apierror.From(err).Message)
+	}
 	return s.members.AddMember(ctx, request)
 }
 
@@ -27,12 +30,23 @@ func (s *service) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if err := checkAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	return s.members.RemoveMember(ctx, request)
+	if sender := transport.GetPeer(ctx).Name; sender != request.GetName() {
+		if err := s.replica.client.GetDenylist().Check(sender); err != nil {
+			return nil, err
+		}
+	}
+	progress, err := s.members.RemoveMember(ctx, request)
+	if err == nil && progress.GetWaitingFor() == "" && request.GetName() != "" && s.replica.isActive(format.StateVersion2) {
+		// A tick revokes the members that have left.
+		err = s.enforceRevocations(ctx, &pb.Command{Operation: &pb.Command_Tick{Tick: &pb.Tick{KeepSettings: true}}})
+	}
+	return progress, err
 }
 
 func checkAdministrator(ctx context.Context) error {
 	if peer := transport.GetPeer(ctx); peer.Role != identity.Storage {
-		return apierror.New(apierror.PermissionDenied, "a membership change requires a storage node's identity, and %q has role %q", peer.Name, peer.Role)
+		return apierror.New(apierror.PermissionDenied, "changing the members or revoking an identity requires a storage node's identity, and %q has role %q",
+			peer.Name, peer.Role)
 	}
 	return nil
 }
@@ -40,18 +54,34 @@ func checkAdministrator(ctx context.Context) error {
 // raftGroup is the membership.Group of this node.
 type raftGroup struct {
 	*replica
-	service    *service
-	httpClient *http.Client
+	service *service
 }
 
 func (g raftGroup) CheckLeader() error { return g.service.checkLeader() }
 
 func (g raftGroup) CheckRunning(ctx context.Context, member *pb.Member) error {
+	return g.service.checkMember(ctx, member)
+}
+
+// pollMember asks a member for its own status.
+func (s *service) pollMember(ctx context.Context, member *pb.Member) (*pb.GetNodeStatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
 	defer cancel()
-	status, err := pbconnect.NewStorageServiceClient(g.httpClient, "https://"+member.GetAddress()).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
+	status, err := pbconnect.NewStorageServiceClient(s.httpClient, "https://"+member.GetAddress()).GetNodeStatus(ctx, &pb.GetNodeStatusRequest{})
 	if err != nil {
-		return apierror.New(apierror.Unavailable, "storage node %q does not answer at %q; start it first: %w", member.GetName(), member.GetAddress(), err)
+		return nil, apierror.New(apierror.Unavailable, "storage node %q does not answer at %q; start it first: %w", member.GetName(), member.GetAddress(), err)
+	}
+	return status, nil
+}
+
+// checkMember fails unless member answers at its address, under its name, and supports this build's format version.
+func (s *service) checkMember(ctx context.Context, member *pb.Member) error {
+	status, err := s.pollMember(ctx, member)
+	if err != nil {
+		return err
+	}
+	if supported := status.GetNode().GetSupportedFormatVersion(); supported < format.NewestStateVersion {
+		return apierror.New(apierror.InvalidArgument, "storage node %q does not support format version %d; upgrade it", member.GetName(), format.NewestStateVersion)
 	}
 	if node := status.GetNode(); node.GetName() != member.GetName() || node.GetZone() != member.GetZone() {
 		return apierror.New(apierror.InvalidArgument, "the node at %q is %q in zone %q, expected %q in zone %q",

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/metrics"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -24,10 +24,16 @@ var (
 	resultCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_storage_results_total", Help: "Results that this node returned as leader, by operation and error code.",
 	}, []string{"operation", "code"})
-	overloadCount     = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_storage_overloads_total", Help: "Storage RPCs refused by admission control."})
-	waitingMountCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_waiting_mounts", Help: "Mounts that wait for admission by the leader."})
-	diskFreeBytes     = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_free_bytes", Help: "Free space on the data directory's filesystem."})
-	diskSizeBytes     = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_size_bytes", Help: "Size of the data directory's filesystem."})
+	overloadCount = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_storage_overloads_total", Help: "Storage RPCs refused by admission control.",
+	})
+	waitingMountCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "snapws_storage_waiting_mounts", Help: "Mounts that wait for admission by the leader.",
+	})
+	diskFreeBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{
+		Name: "snapws_storage_disk_free_bytes", Help: "Free space on the data directory's filesystem.",
+	})
+	diskSizeBytes = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_storage_disk_size_bytes", Help: "Size of the data directory's filesystem."})
 )
 
 func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {

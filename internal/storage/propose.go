@@ -5,14 +5,14 @@ import (
 	"errors"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/consensus"
+	consensusreplica "github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/state"
-	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -37,6 +37,9 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	if err := s.checkLeader(); err != nil {
 		return nil, err
 	}
+	if s.replica.IsOverridePending() { // Their removal fences the earlier mounts, so it must come first in the log.
+		return nil, apierror.New(apierror.Unavailable, "the members that were declared lost are being removed")
+	}
 	command.Session, command.Rejection = sender.Name, nil
 	if err := s.checkContent(ctx, command); err != nil {
 		if code := apierror.From(err).Code; code.IsRetryable() {
@@ -52,7 +55,7 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	// A sender that gives up does not take its entry out of the log, so its turn lasts until the entry is applied.
+	// A sender that gives up does not take its entry out of the log, so its locks are held until the entry is applied.
 	result, err := s.appendCommand(context.WithoutCancel(ctx), command)
 	finish()
 	if err != nil {
@@ -61,7 +64,7 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	countResult(string(operation.Name()), result)
 	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
 	configuration, _ := s.replica.GetNewestConfiguration()
-	response := &pb.ProposeResponse{Result: result, MembershipChangeIndex: configuration.GetPosition().GetIndex()}
+	response := &pb.ProposeResponse{Result: result, MembershipChangeIndex: configuration.GetPosition().GetIndex(), DownMemberIds: s.replica.ListDownMembers()}
 	if command.GetOpenMount() != nil && result.GetError() == nil {
 		response.CatchUp = s.readCatchUp(request, result)
 	}
@@ -100,6 +103,17 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 	if len(delta.GetPacks()) == 0 && command.GetStageDelta() == nil {
 		return nil
 	}
+	err := s.checkPackedChunks(ctx, command)
+	if err != nil && command.GetStageDelta().GetBatchIndex() > 0 && !apierror.From(err).Code.IsRetryable() {
+		// A new leader may not have applied the earlier batch that has the packs.
+		if err = s.replica.waitForRead(ctx, 0); err == nil {
+			err = s.checkPackedChunks(ctx, command)
+		}
+	}
+	return err
+}
+
+func (s *service) checkPackedChunks(ctx context.Context, command *pb.Command) error {
 	var hashes []chunk.Hash
 	var packs []*pb.Pack
 	if err := s.replica.ReadState(func(view *state.View) (err error) {
@@ -111,16 +125,32 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 	return s.packs.CheckPacksContain(ctx, packs, hashes)
 }
 
+// appendOwnCommand is appendCommand for an operation of this node, as the leader.
+func (s *service) appendOwnCommand(ctx context.Context, operation *pb.Command) (*pb.Result, error) {
+	command := s.replica.client.NewCommand()
+	command.Session, command.Operation = s.self.Name, operation.Operation
+	return s.appendCommand(ctx, command)
+}
+
 // appendCommand stamps a command with the time, and returns its result.
 func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.Result, error) {
 	command.WallTimeNs, command.ElapsedNs = time.Now().UnixNano(), int64(s.clock.takeElapsed(s.replica.Status().Term))
-	encoded, err := proto.Marshal(command)
+	entry, err := consensusreplica.EncodeCommandEntry(command)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "encode the command: %w", err)
 	}
-	result, err := s.replica.Propose(ctx, encoded)
+	reservationID, idErr := id.FromBytes[id.Reservation](command.GetCommit().GetReservationId())
+	result, err := s.replica.ProposeAndNotify(ctx, entry, func() {
+		if idErr == nil {
+			s.reservations.MarkProposed(reservationID)
+		}
+	})
+	if verdict, _ := result.(*pb.Result); idErr == nil && (err != nil || verdict.GetError() != nil || verdict.GetReplayed()) {
+		s.reservations.MarkRefused(reservationID)
+	}
 	switch {
 	case err == nil:
+		s.changes.notify(command, result.(*pb.Result))
 		return result.(*pb.Result), nil
 	case errors.Is(err, consensus.ErrNotLeader):
 		return nil, s.newNotLeaderError()

@@ -7,10 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/state"
-	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -19,14 +19,14 @@ type replica struct {
 	*consensus.Node
 	nodeID uint64
 	client *storageclient.Client
-	// cachedClock spares each status poll a database snapshot, whose mutex the log's writes need too.
-	cachedClock atomic.Pointer[indexedClock]
+	// cachedGlobal spares each status poll a database snapshot, whose mutex the log's writes need too.
+	cachedGlobal atomic.Pointer[indexedGlobal]
 }
 
-// indexedClock is a log clock that was read at or after appliedIndex.
-type indexedClock struct {
+// indexedGlobal is a global record that was read at or after appliedIndex.
+type indexedGlobal struct {
 	appliedIndex uint64
-	clock        int64
+	global       *pb.GlobalRecord
 }
 
 // GetMembership returns the applied membership.
@@ -41,20 +41,28 @@ func (r *replica) GetBootID() uint64 {
 }
 
 // GetClock returns the applied log clock, or 0 if the state cannot be read.
-func (r *replica) GetClock() int64 {
+func (r *replica) GetClock() int64 { return r.getGlobal().GetClock() }
+
+// getGlobal returns the applied global record, which the caller must not modify, or nil if the state cannot be read.
+func (r *replica) getGlobal() *pb.GlobalRecord {
 	appliedIndex := r.Status().AppliedIndex
-	if cached := r.cachedClock.Load(); cached != nil && cached.appliedIndex == appliedIndex {
-		return cached.clock
+	if cached := r.cachedGlobal.Load(); cached != nil && cached.appliedIndex == appliedIndex {
+		return cached.global
 	}
-	clock, err := queryState(r, (*state.View).GetClock)
+	global, err := queryState(r, (*state.View).GetGlobal)
 	if err == nil {
-		r.cachedClock.Store(&indexedClock{appliedIndex, clock})
+		r.cachedGlobal.Store(&indexedGlobal{appliedIndex, global})
 	}
-	return clock
+	return global
 }
 
-// WaitApplied returns once the state shows the entry at index.
+// WaitApplied returns once the state shows the entry at index, or everything committed if that entry was lost.
 func (r *replica) WaitApplied(ctx context.Context, index uint64) error {
+	// A mount from before a restore or an override can name an index that this log has not reached.
+	if r.Status().AppliedIndex < index && r.getGlobal().GetFenceIndex() > 0 {
+		_, err := r.ReadIndex(ctx)
+		return err
+	}
 	return markUnavailable(r.Node.WaitApplied(ctx, index))
 }
 

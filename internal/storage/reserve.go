@@ -5,10 +5,11 @@ import (
 	"errors"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/storage/reservation"
 	"github.com/quillfern/snapws/internal/storage/state"
-	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -29,12 +30,20 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	for index, path := range read.GetPaths() {
 		paths[index] = string(path)
 	}
-	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths); err != nil {
+	var appended *reservation.Append
+	announced := request.GetAppend()
+	if announced != nil && len(paths) > 0 && string(announced.GetPath()) == paths[0] && len(announced.GetData()) <= reservation.MaxAppendBytes {
+		appended = &reservation.Append{Path: paths[0], Data: announced.GetData()}
+	}
+	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths, appended); err != nil {
 		return nil, err
 	}
 	// The leader has applied every commit that it acknowledged, so it needs no read barrier.
 	// A deposed leader's stale answer only costs the writer another attempt.
 	response, err := answerRead(ctx, s.replica, max(read.GetMinIndex(), 1), read, (*state.View).ReadEntries)
+	if err == nil && appended != nil {
+		response.PendingAppends, err = s.reservations.GetPendingAppends(ctx, reservationID, response.GetEntries()[0].GetEntry().GetSize())
+	}
 	if err != nil {
 		s.reservations.Withdraw(reservationID)
 	}
@@ -62,7 +71,7 @@ func (s *service) admitCommit(ctx context.Context, commit *pb.Commit) (finish fu
 	var bases []uint64
 	read := &pb.ReadEntriesRequest{WorkspaceId: commit.GetWorkspaceId()}
 	for _, change := range commit.GetPayload().GetDelta().GetChanges() {
-		// Writers that create the same directory do not conflict, so they do not take turns.
+		// Writers that create the same directory do not conflict, so they need no lock.
 		if entry := change.GetEntry(); manifest.Kind(entry.GetKind()) != manifest.Directory {
 			paths, read.Paths, bases = append(paths, string(entry.GetPath())), append(read.Paths, entry.GetPath()), append(bases, change.GetBaseGeneration())
 		}

@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
+	"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/membership"
@@ -19,7 +21,6 @@ import (
 	"github.com/quillfern/snapws/internal/storage/reservation"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/verify"
-	"github.com/quillfern/snapws/internal/storageclient"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -34,23 +35,38 @@ type service struct {
 	collector    *gc.Collector
 	reservations *reservation.Queue
 	contention   *contentionTable
-	clock        clockSource
-	// manifestSlots bounds the whole manifests being sent.
-	manifestSlots *semaphore.Weighted
+	instances    *instanceTable
+	// hasInvalidCertificate is the last result of monitorHandshakes.
+	hasInvalidCertificate atomic.Bool
+	changes               changeNotifier
+	clock                 clockSource
+	revocations           atomic.Pointer[revocationList]
+	// manifestStreamSlots bounds the whole manifests being sent, and manifestScanSlots those whose readers keep up.
+	manifestStreamSlots *streamSlots
+	manifestScanSlots   *semaphore.Weighted
+	manifestParts       *partCache
 	// mountSlots bounds the OpenMount commands in progress, and mountQueueSlots those that wait.
 	mountSlots, mountQueueSlots *semaphore.Weighted
 	isDiskFull                  atomic.Bool
+	// erasedIndex is the finish_index up to which this node has erased every purge.
+	erasedIndex atomic.Uint64
+	// hasPolledVersions delays a leader's readiness, so that a new cluster is ready only at the newest format version.
+	hasPolledVersions atomic.Bool
+	httpClient        *http.Client
 }
 
-func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store) *service {
+func newService(config Config, self *identity.Identity, local *replica, packs *packstore.Store, httpClient *http.Client) *service {
 	return &service{
-		config: config, self: self, replica: local, packs: packs,
-		reservations: reservation.NewQueue(), contention: newContentionTable(), manifestSlots: semaphore.NewWeighted(maxManifestStreams),
+		config: config, self: self, httpClient: httpClient, replica: local, packs: packs,
+		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
+		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
 		mountSlots: semaphore.NewWeighted(maxOpeningMounts), mountQueueSlots: semaphore.NewWeighted(maxWaitingMounts),
 	}
 }
 
-func answerRead[Request, Response any](ctx context.Context, r *replica, minIndex uint64, request *Request, read func(*state.View, *Request) (*Response, error)) (*Response, error) {
+func answerRead[Request, Response any](
+	ctx context.Context, r *replica, minIndex uint64, request *Request, read func(*state.View, *Request) (*Response, error),
+) (*Response, error) {
 	if err := r.waitForRead(ctx, minIndex); err != nil {
 		return nil, err
 	}
@@ -62,7 +78,12 @@ func (s *service) GetWorkspace(ctx context.Context, request *pb.GetWorkspaceRequ
 }
 
 func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
-	return answerRead(ctx, s.replica, 0, request, (*state.View).ListWorkspaces)
+	return answerRead(ctx, s.replica, 0, request, func(view *state.View, request *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error) {
+		if request.GetDeleted() {
+			return view.ListDeletedWorkspaces(request.GetAfterId(), time.Now())
+		}
+		return view.ListWorkspaces(request)
+	})
 }
 
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
@@ -81,30 +102,6 @@ func (s *service) ReadEntries(ctx context.Context, request *pb.ReadEntriesReques
 	return answerRead(ctx, s.replica, request.GetMinIndex(), request, (*state.View).ReadEntries)
 }
 
-func (s *service) ReadManifest(ctx context.Context, request *pb.ReadManifestRequest, stream *connect.ServerStream[pb.ManifestPage]) error {
-	if err := s.replica.waitForRead(ctx, request.GetMinIndex()); err != nil {
-		return err
-	}
-	if request.GetFromGeneration() == 0 {
-		if err := acquireCapacity(ctx, s.manifestSlots, 1); err != nil {
-			return err
-		}
-		defer s.manifestSlots.Release(1)
-	}
-	// Encoding and encrypting a page takes about half as long as scanning it, so the two overlap.
-	var sender errgroup.Group
-	err := s.replica.ReadState(func(view *state.View) error {
-		return view.ReadManifest(request, func(page *pb.ManifestPage) error {
-			err := sender.Wait()
-			if err == nil {
-				sender.Go(func() error { return stream.Send(page) })
-			}
-			return err
-		})
-	})
-	return cmp.Or(sender.Wait(), err)
-}
-
 func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
 	return s.verifier.Verify(ctx, request)
 }
@@ -119,21 +116,37 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	configuration, membershipIndex := s.replica.GetNewestConfiguration()
 	member := redundancy.FindMember(configuration.GetMembership(), s.replica.nodeID)
 	node := &pb.NodeStatus{
-		Name: s.self.Name, Zone: s.self.Zone, State: "ready",
+		Name: s.self.Name, Zone: s.self.Zone, State: "ready", SupportedFormatVersion: format.NewestStateVersion,
 		Address: member.GetAddress(), AppliedIndex: status.AppliedIndex, MemberStatus: member.GetStatus(),
 	}
-	if s.checkCaughtUp() != nil {
+	if status.IsDiverged {
+		node.State = "diverged"
+	} else if s.hasInvalidCertificate.Load() {
+		node.State = invalidCertificateState
+	} else if s.checkCaughtUp() != nil {
 		node.State = "recovering"
 	}
-	return &pb.GetNodeStatusResponse{
-		Node: node, Membership: configuration.GetMembership(), MembershipIndex: membershipIndex, LeaderId: status.LeaderID, Term: status.Term, Clock: s.replica.GetClock(),
-	}, nil
+	global := s.replica.getGlobal()
+	response := &pb.GetNodeStatusResponse{
+		Node: node, Membership: configuration.GetMembership(), MembershipIndex: membershipIndex, LeaderId: status.LeaderID, Term: status.Term,
+		TimeNs: time.Now().UnixNano(),
+		Clock:  global.GetClock(), FormatVersion: global.GetFormatVersion(), Settings: s.getSettings(), Padding: request.GetPadding(),
+		ErasedIndex: s.erasedIndex.Load(),
+	}
+	if revocations := s.revocations.Load(); revocations != nil {
+		if response.RevocationIndex = revocations.index; request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {
+			response.RevokedNames = revocations.names
+		}
+	}
+	return response, nil
 }
 
 func (s *service) checkCaughtUp() error {
 	switch status := s.replica.Status(); {
 	case status.IsRemoved:
 		return errors.New("this node was removed from the cluster")
+	case status.IsDiverged:
+		return consensus.ErrDiverged
 	case status.IsDiskFull:
 		return consensus.ErrDiskFull
 	case !status.IsRecovered:
@@ -145,8 +158,13 @@ func (s *service) checkCaughtUp() error {
 }
 
 func (s *service) checkReady() error {
-	if err := s.checkCaughtUp(); err != nil || s.replica.Status().LeaderID != 0 {
+	switch status, err := s.replica.Status(), cmp.Or(s.self.Check(), s.checkCaughtUp()); {
+	case err != nil:
 		return err
+	case status.LeaderID == 0:
+		return errors.New("no leader is known")
+	case status.IsLeader && !s.hasPolledVersions.Load():
+		return errors.New("the members' format versions are being polled")
 	}
-	return errors.New("no leader is known")
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -17,8 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/linkpacer"
@@ -27,8 +29,6 @@ import (
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/tracker"
 	"github.com/quillfern/snapws/internal/storage/verify"
-	"github.com/quillfern/snapws/internal/storageclient"
-	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -44,7 +44,7 @@ type Config struct {
 	DataDirectory     string
 	IdentityDirectory string
 	ListenAddress     string
-	MetricsAddress    string
+	Metrics           transport.MetricsConfig
 	// Retention is how long a superseded generation stays mountable. The leader's value applies.
 	Retention time.Duration
 	// LeaseTTL is how long a silent executor keeps its pins. The leader's value applies.
@@ -71,19 +71,23 @@ func Run(ctx context.Context, config Config) error {
 	members := client.GetMembership().GetMembers()
 	index := slices.IndexFunc(members, func(member *pb.Member) bool { return member.GetName() == self.Name })
 	if index < 0 || self.Role != identity.Storage {
-		return apierror.New(apierror.InvalidArgument, "%q holds the identity of %s %q, which is not a listed storage node", config.IdentityDirectory, self.Role, self.Name)
+		return apierror.New(apierror.InvalidArgument, "%q holds the identity of %s %q, which is not a listed storage node",
+			config.IdentityDirectory, self.Role, self.Name)
 	}
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := transport.Listen(ctx, config.ListenAddress)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	if err := durable.MakePrivateDirectory(config.DataDirectory); err != nil {
+		return err
+	}
 
 	local := &replica{nodeID: members[index].GetId(), client: client}
 	// Open locks the data directory, so it comes before anything else writes there.
 	local.Node, err = consensus.Open(ctx, consensus.Config{
 		NodeID: local.nodeID, DataDirectory: config.DataDirectory, IdentityDirectory: config.IdentityDirectory,
-		InitialMembership: client.GetMembership(), StateMachine: state.NewMachine(), Client: httpClient,
+		InitialMembership: client.GetMembership(), StateMachine: state.NewMachine(), NormalizeValue: state.NormalizeValue, Client: httpClient,
 	})
 	if err != nil {
 		return fmt.Errorf("open the log in %q: %w", config.DataDirectory, err)
@@ -94,20 +98,23 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return local.Run(ctx) })
 
 	packClient := packclient.New(httpClient, local, self.Zone)
-	config.Packs.Directory, config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = filepath.Join(config.DataDirectory, packstore.DirectoryName), local.nodeID, local, packClient
+	config.Packs.Directory = filepath.Join(config.DataDirectory, packstore.DirectoryName)
+	config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = local.nodeID, local, packClient
 	packs, err := packstore.Open(config.Packs)
 	if err != nil {
 		cancel()
 		return errors.Join(err, group.Wait())
 	}
-	api := newService(config, self, local, packs)
-	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api, httpClient}, packs)
+	api := newService(config, self, local, packs, httpClient)
+	api.verifier, api.members = verify.New(local, packs, packClient), membership.New(raftGroup{local, api}, packs)
 	api.collector = gc.New(local.nodeID, local, packClient, packs)
 
 	mux := http.NewServeMux()
-	path, handler := pbconnect.NewStorageServiceHandler(api, apierror.WithInterceptor(), connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
-	mux.Handle(path, limitRequestBytes(handler))
-	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, local.Handler()))
+	path, handler := pbconnect.NewStorageServiceHandler(api, apierror.WithInterceptor(), transport.WithRequestChecks(),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(measureRequests)), connect.WithReadMaxBytes(consensus.MaxCommandBytes))
+	mux.Handle(path, limitRequestBytes(withResponseController(handler)))
+	mux.Handle(transport.RelayPattern, transport.NewRelay(httpClient, api.findRelayTarget))
+	mux.Handle("/consensus/", transport.RequireRole(identity.Storage, api.refuseOlderBuilds(local.Handler())))
 	path, handler = pbconnect.NewBackupServiceHandler(backupService{local, packs}, apierror.WithInterceptor())
 	mux.Handle(path, transport.RequireRole(identity.Storage, handler))
 	mux.Handle(tracker.New().Handler())
@@ -117,11 +124,20 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return api.members.Run(ctx) })
 	group.Go(func() error { return api.collector.Run(ctx) })
 	group.Go(func() error { return client.Run(ctx) })
-	group.Go(func() error { return api.runLeaderDuties(ctx) })
+	group.Go(func() error { return api.runLeaderTasks(ctx) })
+	group.Go(func() error { return api.runVersionGate(ctx) })
+	group.Go(func() error { return api.runSettingsPoll(ctx) })
+	group.Go(func() error { return api.runKeyedSumUpgrade(ctx) })
+	group.Go(func() error { return api.runStateChecks(ctx) })
+	group.Go(func() error { return api.runPurges(ctx) })
+	group.Go(func() error { return api.watchRevocations(ctx) })
 	group.Go(func() error { return api.monitorDisk(ctx) })
-	group.Go(func() error { return transport.Serve(ctx, listener, self, pacer.WrapHandler(mux)) })
+	group.Go(func() error { return api.monitorHandshakes(ctx) })
+	group.Go(func() error {
+		return transport.Serve(ctx, listener, self, api.refuseRevoked(transport.AcceptRelayed(pacer.WrapHandler(mux))))
+	})
 	group.Go(func() error { return pacer.Run(ctx) })
-	group.Go(func() error { return transport.ServeMetrics(ctx, config.MetricsAddress, api.checkReady) })
+	group.Go(func() error { return transport.ServeMetrics(ctx, config.Metrics, api.checkReady) })
 	slog.Info("storage node started", "name", self.Name, "zone", self.Zone, "address", listener.Addr().String())
 	transport.NotifyServing()
 	return group.Wait()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
@@ -36,8 +34,8 @@ func (c *clockSource) takeElapsed(term uint64) time.Duration {
 	return elapsed
 }
 
-// runLeaderDuties proposes ticks while this node leads, and drops its reservations when it does not.
-func (s *service) runLeaderDuties(ctx context.Context) error {
+// runLeaderTasks proposes ticks while this node leads, and drops its reservations when it does not.
+func (s *service) runLeaderTasks(ctx context.Context) error {
 	ticker := time.NewTicker(leadershipCheckInterval)
 	defer ticker.Stop()
 	var lastTick time.Time
@@ -52,11 +50,7 @@ func (s *service) runLeaderDuties(ctx context.Context) error {
 			continue
 		}
 		for isDue := time.Since(lastTick) >= tickInterval; isDue; {
-			command := s.replica.client.NewCommand()
-			command.Session = s.self.Name
-			command.Operation = &pb.Command_Tick{Tick: &pb.Tick{RetentionNs: int64(s.config.Retention), LeaseTtlNs: int64(s.config.LeaseTTL)}}
-			result, _ := s.appendCommand(ctx, command) // The next tick makes up for a lost one.
-			isDue, lastTick = result.GetInProgress(), time.Now()
+			isDue, lastTick = s.proposeTick(ctx, nil), time.Now()
 		}
 	}
 }

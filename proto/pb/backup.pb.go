@@ -74,7 +74,9 @@ func (x *HoldPacksRequest) GetRelease() bool {
 }
 
 type HoldPacksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The members that were declared lost.
+	LostMemberIds []uint64 `protobuf:"varint,1,rep,packed,name=lost_member_ids,json=lostMemberIds,proto3" json:"lost_member_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *HoldPacksResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HoldPacksResponse.ProtoReflect.Descriptor instead.
 func (*HoldPacksResponse) Descriptor() ([]byte, []int) {
 	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HoldPacksResponse) GetLostMemberIds() []uint64 {
+	if x != nil {
+		return x.LostMemberIds
+	}
+	return nil
 }
 
 type ReadStateRequest struct {
@@ -199,8 +208,10 @@ func (x *StateRow) GetValue() []byte {
 
 // A page ends at a row that its key selects, so unchanged rows give the same pages in every backup.
 type StatePage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*StateRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*StateRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// In a stored page, the backup that wrote it. It makes the page's hash, and so its name, unique to that backup.
+	BackupName    string `protobuf:"bytes,2,opt,name=backup_name,json=backupName,proto3" json:"backup_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +253,13 @@ func (x *StatePage) GetRows() []*StateRow {
 	return nil
 }
 
+func (x *StatePage) GetBackupName() string {
+	if x != nil {
+		return x.BackupName
+	}
+	return ""
+}
+
 // Stored as JSON, after all the objects that it names.
 type BackupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -251,7 +269,15 @@ type BackupRecord struct {
 	// The last log entry that the backup includes.
 	LogIndex uint64 `protobuf:"varint,4,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The names of the state pages, in key order, and of the packs.
-	Objects       []string `protobuf:"bytes,5,rep,name=objects,proto3" json:"objects,omitempty"`
+	Objects []string `protobuf:"bytes,5,rep,name=objects,proto3" json:"objects,omitempty"`
+	// One more than the highest in the location when the backup began. It orders backups without a clock.
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The state pages, by the hash of their rows.
+	Pages map[string]*BackupPage `protobuf:"bytes,7,rep,name=pages,proto3" json:"pages,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The names of the packs that the state lists and that the cluster had lost. They are not in objects.
+	LostPacks []string `protobuf:"bytes,8,rep,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
+	// For some of lost_packs, the object that holds their intact frames as a smaller pack with the same ID. It is in objects.
+	SalvagedPacks map[string]*SalvagedPack `protobuf:"bytes,9,rep,name=salvaged_packs,json=salvagedPacks,proto3" json:"salvaged_packs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +347,147 @@ func (x *BackupRecord) GetObjects() []string {
 	return nil
 }
 
+func (x *BackupRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *BackupRecord) GetPages() map[string]*BackupPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetLostPacks() []string {
+	if x != nil {
+		return x.LostPacks
+	}
+	return nil
+}
+
+func (x *BackupRecord) GetSalvagedPacks() map[string]*SalvagedPack {
+	if x != nil {
+		return x.SalvagedPacks
+	}
+	return nil
+}
+
+type SalvagedPack struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// As in Pack.
+	Size          int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	ChunkCount    uint32 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SalvagedPack) Reset() {
+	*x = SalvagedPack{}
+	mi := &file_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvagedPack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvagedPack) ProtoMessage() {}
+
+func (x *SalvagedPack) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvagedPack.ProtoReflect.Descriptor instead.
+func (*SalvagedPack) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SalvagedPack) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *SalvagedPack) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SalvagedPack) GetChunkCount() uint32 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+type BackupPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupPage) Reset() {
+	*x = BackupPage{}
+	mi := &file_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupPage) ProtoMessage() {}
+
+func (x *BackupPage) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupPage.ProtoReflect.Descriptor instead.
+func (*BackupPage) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BackupPage) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *BackupPage) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -329,21 +496,45 @@ const file_backup_proto_rawDesc = "" +
 	"\x10HoldPacksRequest\x12\x1f\n" +
 	"\vbackup_name\x18\x01 \x01(\tR\n" +
 	"backupName\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"\x13\n" +
-	"\x11HoldPacksResponse\"\x12\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\";\n" +
+	"\x11HoldPacksResponse\x12&\n" +
+	"\x0flost_member_ids\x18\x01 \x03(\x04R\rlostMemberIds\"\x12\n" +
 	"\x10ReadStateRequest\"2\n" +
 	"\bStateRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"4\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"U\n" +
 	"\tStatePage\x12'\n" +
-	"\x04rows\x18\x01 \x03(\v2\x13.snapws.v1.StateRowR\x04rows\"\x9f\x01\n" +
+	"\x04rows\x18\x01 \x03(\v2\x13.snapws.v1.StateRowR\x04rows\x12\x1f\n" +
+	"\vbackup_name\x18\x02 \x01(\tR\n" +
+	"backupName\"\x93\x04\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x1b\n" +
 	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\x12\x18\n" +
-	"\aobjects\x18\x05 \x03(\tR\aobjects2\x99\x01\n" +
+	"\aobjects\x18\x05 \x03(\tR\aobjects\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x128\n" +
+	"\x05pages\x18\a \x03(\v2\".snapws.v1.BackupRecord.PagesEntryR\x05pages\x12\x1d\n" +
+	"\n" +
+	"lost_packs\x18\b \x03(\tR\tlostPacks\x12Q\n" +
+	"\x0esalvaged_packs\x18\t \x03(\v2*.snapws.v1.BackupRecord.SalvagedPacksEntryR\rsalvagedPacks\x1aO\n" +
+	"\n" +
+	"PagesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.snapws.v1.BackupPageR\x05value:\x028\x01\x1aY\n" +
+	"\x12SalvagedPacksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.snapws.v1.SalvagedPackR\x05value:\x028\x01\"[\n" +
+	"\fSalvagedPack\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1f\n" +
+	"\vchunk_count\x18\x03 \x01(\rR\n" +
+	"chunkCount\"8\n" +
+	"\n" +
+	"BackupPage\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size2\x99\x01\n" +
 	"\rBackupService\x12F\n" +
 	"\tHoldPacks\x12\x1b.snapws.v1.HoldPacksRequest\x1a\x1c.snapws.v1.HoldPacksResponse\x12@\n" +
 	"\tReadState\x12\x1b.snapws.v1.ReadStateRequest\x1a\x14.snapws.v1.StatePage0\x01B&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
@@ -360,7 +551,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_backup_proto_goTypes = []any{
 	(*HoldPacksRequest)(nil),  // 0: snapws.v1.HoldPacksRequest
 	(*HoldPacksResponse)(nil), // 1: snapws.v1.HoldPacksResponse
@@ -368,18 +559,26 @@ var file_backup_proto_goTypes = []any{
 	(*StateRow)(nil),          // 3: snapws.v1.StateRow
 	(*StatePage)(nil),         // 4: snapws.v1.StatePage
 	(*BackupRecord)(nil),      // 5: snapws.v1.BackupRecord
+	(*SalvagedPack)(nil),      // 6: snapws.v1.SalvagedPack
+	(*BackupPage)(nil),        // 7: snapws.v1.BackupPage
+	nil,                       // 8: snapws.v1.BackupRecord.PagesEntry
+	nil,                       // 9: snapws.v1.BackupRecord.SalvagedPacksEntry
 }
 var file_backup_proto_depIdxs = []int32{
 	3, // 0: snapws.v1.StatePage.rows:type_name -> snapws.v1.StateRow
-	0, // 1: snapws.v1.BackupService.HoldPacks:input_type -> snapws.v1.HoldPacksRequest
-	2, // 2: snapws.v1.BackupService.ReadState:input_type -> snapws.v1.ReadStateRequest
-	1, // 3: snapws.v1.BackupService.HoldPacks:output_type -> snapws.v1.HoldPacksResponse
-	4, // 4: snapws.v1.BackupService.ReadState:output_type -> snapws.v1.StatePage
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	8, // 1: snapws.v1.BackupRecord.pages:type_name -> snapws.v1.BackupRecord.PagesEntry
+	9, // 2: snapws.v1.BackupRecord.salvaged_packs:type_name -> snapws.v1.BackupRecord.SalvagedPacksEntry
+	7, // 3: snapws.v1.BackupRecord.PagesEntry.value:type_name -> snapws.v1.BackupPage
+	6, // 4: snapws.v1.BackupRecord.SalvagedPacksEntry.value:type_name -> snapws.v1.SalvagedPack
+	0, // 5: snapws.v1.BackupService.HoldPacks:input_type -> snapws.v1.HoldPacksRequest
+	2, // 6: snapws.v1.BackupService.ReadState:input_type -> snapws.v1.ReadStateRequest
+	1, // 7: snapws.v1.BackupService.HoldPacks:output_type -> snapws.v1.HoldPacksResponse
+	4, // 8: snapws.v1.BackupService.ReadState:output_type -> snapws.v1.StatePage
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -393,7 +592,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

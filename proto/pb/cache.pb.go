@@ -258,11 +258,13 @@ func (x *CacheHeader) GetClosed() bool {
 
 // What one mount uses.
 type CacheHolder struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Id            []byte                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	WorkspaceId   []byte                   `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Generation    uint64                   `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Segments      []*CacheSegmentReference `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	state       protoimpl.MessageState   `protogen:"open.v1"`
+	Id          []byte                   `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	WorkspaceId []byte                   `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation  uint64                   `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Segments    []*CacheSegmentReference `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The fork of workspace_id that has the generation, if it is not its own.
+	ForkId        []byte `protobuf:"bytes,5,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *CacheHolder) GetGeneration() uint64 {
 func (x *CacheHolder) GetSegments() []*CacheSegmentReference {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *CacheHolder) GetForkId() []byte {
+	if x != nil {
+		return x.ForkId
 	}
 	return nil
 }
@@ -388,11 +397,13 @@ func (x *CacheSegmentReference) GetHandle() []byte {
 
 // What is known of a workspace without loading it.
 type CacheSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WorkspaceId   []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Complete      bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
-	UsedNs        int64                  `protobuf:"varint,4,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Complete    bool                   `protobuf:"varint,3,opt,name=complete,proto3" json:"complete,omitempty"`
+	UsedNs      int64                  `protobuf:"varint,4,opt,name=used_ns,json=usedNs,proto3" json:"used_ns,omitempty"`
+	// The forks that share the workspace's files. They have no used_ns.
+	Forks         []*CacheSummary `protobuf:"bytes,5,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +464,13 @@ func (x *CacheSummary) GetUsedNs() int64 {
 		return x.UsedNs
 	}
 	return 0
+}
+
+func (x *CacheSummary) GetForks() []*CacheSummary {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
 }
 
 // A record of a workspace's file "index": consecutive block-aligned chunks of one segment.
@@ -588,10 +606,15 @@ type CacheManifestRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// 0 is the empty tree.
-	ParentGeneration uint64   `protobuf:"varint,2,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
-	Entries          []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	ParentGeneration uint64 `protobuf:"varint,2,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
+	// Written by the first release, in place of packed_entries.
+	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Set on the last page only.
-	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest        []byte         `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	PackedEntries *PackedEntries `protobuf:"bytes,5,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
+	// The forks that have the two generations. Empty for the root workspace.
+	ForkId        []byte `protobuf:"bytes,6,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
+	ParentForkId  []byte `protobuf:"bytes,7,opt,name=parent_fork_id,json=parentForkId,proto3" json:"parent_fork_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +677,27 @@ func (x *CacheManifestRecord) GetDigest() []byte {
 	return nil
 }
 
+func (x *CacheManifestRecord) GetPackedEntries() *PackedEntries {
+	if x != nil {
+		return x.PackedEntries
+	}
+	return nil
+}
+
+func (x *CacheManifestRecord) GetForkId() []byte {
+	if x != nil {
+		return x.ForkId
+	}
+	return nil
+}
+
+func (x *CacheManifestRecord) GetParentForkId() []byte {
+	if x != nil {
+		return x.ParentForkId
+	}
+	return nil
+}
+
 var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
@@ -669,26 +713,28 @@ const file_cache_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x16\n" +
-	"\x06closed\x18\x04 \x01(\bR\x06closed\"\x9e\x01\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\"\xb7\x01\n" +
 	"\vCacheHolder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12<\n" +
-	"\bsegments\x18\x04 \x03(\v2 .snapws.v1.CacheSegmentReferenceR\bsegments\"`\n" +
+	"\bsegments\x18\x04 \x03(\v2 .snapws.v1.CacheSegmentReferenceR\bsegments\x12\x17\n" +
+	"\afork_id\x18\x05 \x01(\fR\x06forkId\"`\n" +
 	"\x15CacheSegmentReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vhandle_type\x18\x02 \x01(\x05R\n" +
 	"handleType\x12\x16\n" +
-	"\x06handle\x18\x03 \x01(\fR\x06handle\"\x86\x01\n" +
+	"\x06handle\x18\x03 \x01(\fR\x06handle\"\xb5\x01\n" +
 	"\fCacheSummary\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bcomplete\x18\x03 \x01(\bR\bcomplete\x12\x17\n" +
-	"\aused_ns\x18\x04 \x01(\x03R\x06usedNs\"\xbb\x02\n" +
+	"\aused_ns\x18\x04 \x01(\x03R\x06usedNs\x12-\n" +
+	"\x05forks\x18\x05 \x03(\v2\x17.snapws.v1.CacheSummaryR\x05forks\"\xbb\x02\n" +
 	"\x12CacheSegmentRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
@@ -704,14 +750,17 @@ const file_cache_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"modifiedNs\x12\x1d\n" +
 	"\n" +
-	"changed_ns\x18\v \x01(\x03R\tchangedNs\"\xa6\x01\n" +
+	"changed_ns\x18\v \x01(\x03R\tchangedNs\"\xa6\x02\n" +
 	"\x13CacheManifestRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12+\n" +
 	"\x11parent_generation\x18\x02 \x01(\x04R\x10parentGeneration\x12*\n" +
 	"\aentries\x18\x03 \x03(\v2\x10.snapws.v1.EntryR\aentries\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest*v\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12?\n" +
+	"\x0epacked_entries\x18\x05 \x01(\v2\x18.snapws.v1.PackedEntriesR\rpackedEntries\x12\x17\n" +
+	"\afork_id\x18\x06 \x01(\fR\x06forkId\x12$\n" +
+	"\x0eparent_fork_id\x18\a \x01(\fR\fparentForkId*v\n" +
 	"\x11CacheSegmentState\x12\x1f\n" +
 	"\x1bCACHE_SEGMENT_STATE_CURRENT\x10\x00\x12\x1f\n" +
 	"\x1bCACHE_SEGMENT_STATE_RETIRED\x10\x01\x12\x1f\n" +
@@ -741,19 +790,22 @@ var file_cache_proto_goTypes = []any{
 	(*CacheSegmentRecord)(nil),    // 6: snapws.v1.CacheSegmentRecord
 	(*CacheManifestRecord)(nil),   // 7: snapws.v1.CacheManifestRecord
 	(*Entry)(nil),                 // 8: snapws.v1.Entry
+	(*PackedEntries)(nil),         // 9: snapws.v1.PackedEntries
 }
 var file_cache_proto_depIdxs = []int32{
 	2, // 0: snapws.v1.CacheStateRecord.header:type_name -> snapws.v1.CacheHeader
 	3, // 1: snapws.v1.CacheStateRecord.holder:type_name -> snapws.v1.CacheHolder
 	5, // 2: snapws.v1.CacheStateRecord.summary:type_name -> snapws.v1.CacheSummary
 	4, // 3: snapws.v1.CacheHolder.segments:type_name -> snapws.v1.CacheSegmentReference
-	0, // 4: snapws.v1.CacheSegmentRecord.state:type_name -> snapws.v1.CacheSegmentState
-	8, // 5: snapws.v1.CacheManifestRecord.entries:type_name -> snapws.v1.Entry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 4: snapws.v1.CacheSummary.forks:type_name -> snapws.v1.CacheSummary
+	0, // 5: snapws.v1.CacheSegmentRecord.state:type_name -> snapws.v1.CacheSegmentState
+	8, // 6: snapws.v1.CacheManifestRecord.entries:type_name -> snapws.v1.Entry
+	9, // 7: snapws.v1.CacheManifestRecord.packed_entries:type_name -> snapws.v1.PackedEntries
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cache_proto_init() }

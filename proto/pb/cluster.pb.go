@@ -231,12 +231,14 @@ type NodeStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Zone  string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	// "ready", "recovering" or "unreachable".
-	State         string       `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Address       string       `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	AppliedIndex  uint64       `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	MemberStatus  MemberStatus `protobuf:"varint,6,opt,name=member_status,json=memberStatus,proto3,enum=snapws.v1.MemberStatus" json:"member_status,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State        string       `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Address      string       `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	AppliedIndex uint64       `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	MemberStatus MemberStatus `protobuf:"varint,6,opt,name=member_status,json=memberStatus,proto3,enum=snapws.v1.MemberStatus" json:"member_status,omitempty"`
+	// The newest format version of the node's build. A build that supports only version 1 leaves it 0.
+	SupportedFormatVersion uint32 `protobuf:"varint,7,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -311,10 +313,19 @@ func (x *NodeStatus) GetMemberStatus() MemberStatus {
 	return MemberStatus_MEMBER_STATUS_VOTER
 }
 
+func (x *NodeStatus) GetSupportedFormatVersion() uint32 {
+	if x != nil {
+		return x.SupportedFormatVersion
+	}
+	return 0
+}
+
 type ClusterStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Nodes  []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The active format version of the replicated state.
+	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +372,13 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // One node's copy of one shard of a pack. In a command it is an upload receipt.
@@ -577,7 +595,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x11.snapws.v1.MemberR\amembers\x12\x1f\n" +
 	"\vbackup_name\x18\x03 \x01(\tR\n" +
 	"backupName\x12%\n" +
-	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\"\xc7\x01\n" +
+	"\x0eformat_version\x18\x04 \x01(\rR\rformatVersion\"\x81\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -585,10 +603,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12<\n" +
-	"\rmember_status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\fmemberStatus\"T\n" +
+	"\rmember_status\x18\x06 \x01(\x0e2\x17.snapws.v1.MemberStatusR\fmemberStatus\x128\n" +
+	"\x18supported_format_version\x18\a \x01(\rR\x16supportedFormatVersion\"{\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x15.snapws.v1.NodeStatusR\x05nodes\"r\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x15.snapws.v1.NodeStatusR\x05nodes\x12%\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"r\n" +
 	"\x05Shard\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +

@@ -21,6 +21,71 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ChangeRole says how storage keeps a build output from passing as current for a source that its run did not see.
+type ChangeRole int32
+
+const (
+	// The entry is written as it is.
+	ChangeRole_CHANGE_ROLE_UNSPECIFIED ChangeRole = 0
+	// The file is made newer than the outputs that other mounts committed after the mount's generation.
+	ChangeRole_CHANGE_ROLE_SOURCE ChangeRole = 1
+	// A source whose cache compares whole seconds. It also gets a later second than the entry that it replaces.
+	ChangeRole_CHANGE_ROLE_PYTHON_SOURCE ChangeRole = 2
+	// The file is backdated if another mount changed one of Commit.output_inputs after the mount's generation.
+	ChangeRole_CHANGE_ROLE_OUTPUT ChangeRole = 3
+	// The change is omitted if another mount changed anything after the mount's generation.
+	ChangeRole_CHANGE_ROLE_REGENERABLE ChangeRole = 4
+	// The entry is written as it is. It is a change of time alone if the head has the same content.
+	ChangeRole_CHANGE_ROLE_RESTORED ChangeRole = 5
+)
+
+// Enum value maps for ChangeRole.
+var (
+	ChangeRole_name = map[int32]string{
+		0: "CHANGE_ROLE_UNSPECIFIED",
+		1: "CHANGE_ROLE_SOURCE",
+		2: "CHANGE_ROLE_PYTHON_SOURCE",
+		3: "CHANGE_ROLE_OUTPUT",
+		4: "CHANGE_ROLE_REGENERABLE",
+		5: "CHANGE_ROLE_RESTORED",
+	}
+	ChangeRole_value = map[string]int32{
+		"CHANGE_ROLE_UNSPECIFIED":   0,
+		"CHANGE_ROLE_SOURCE":        1,
+		"CHANGE_ROLE_PYTHON_SOURCE": 2,
+		"CHANGE_ROLE_OUTPUT":        3,
+		"CHANGE_ROLE_REGENERABLE":   4,
+		"CHANGE_ROLE_RESTORED":      5,
+	}
+)
+
+func (x ChangeRole) Enum() *ChangeRole {
+	p := new(ChangeRole)
+	*p = x
+	return p
+}
+
+func (x ChangeRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_command_proto_enumTypes[0].Descriptor()
+}
+
+func (ChangeRole) Type() protoreflect.EnumType {
+	return &file_command_proto_enumTypes[0]
+}
+
+func (x ChangeRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeRole.Descriptor instead.
+func (ChangeRole) EnumDescriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{0}
+}
+
 // A Command is one Raft log entry.
 //
 // The log clock is elapsed monotonic time in nanoseconds, as recorded in the log.
@@ -35,6 +100,9 @@ type Command struct {
 	IssuedClock int64 `protobuf:"varint,2,opt,name=issued_clock,json=issuedClock,proto3" json:"issued_clock,omitempty"`
 	// The user's --request-id, scoped to the kind of operation and the workspace.
 	RequestKey string `protobuf:"bytes,3,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// Since version 2. Says what the user asked for, such as `fork of "a"`, and is recorded with request_key.
+	// A repeat with another description is refused. An empty one matches all.
+	RequestDescription string `protobuf:"bytes,8,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
 	// The leader sets the next four fields.
 	// The sender's certificate name. Each executor has one session.
 	Session    string `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
@@ -57,12 +125,21 @@ type Command struct {
 	//	*Command_DeleteWorkspace
 	//	*Command_UndeleteWorkspace
 	//	*Command_SetRules
+	//	*Command_CreateCheckpoint
+	//	*Command_DeleteCheckpoint
+	//	*Command_SetMaxBytes
+	//	*Command_PurgeWorkspace
 	//	*Command_Tick
 	//	*Command_UpdatePack
 	//	*Command_ExpireGenerations
 	//	*Command_PruneRecords
 	//	*Command_CompactWorkspace
 	//	*Command_FinishCollection
+	//	*Command_RaiseFormatVersion
+	//	*Command_CompleteKeyedSum
+	//	*Command_RevokeIdentity
+	//	*Command_FinishPurge
+	//	*Command_DropUploads
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -115,6 +192,13 @@ func (x *Command) GetIssuedClock() int64 {
 func (x *Command) GetRequestKey() string {
 	if x != nil {
 		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *Command) GetRequestDescription() string {
+	if x != nil {
+		return x.RequestDescription
 	}
 	return ""
 }
@@ -262,6 +346,42 @@ func (x *Command) GetSetRules() *SetRules {
 	return nil
 }
 
+func (x *Command) GetCreateCheckpoint() *CreateCheckpoint {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CreateCheckpoint); ok {
+			return x.CreateCheckpoint
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteCheckpoint() *DeleteCheckpoint {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DeleteCheckpoint); ok {
+			return x.DeleteCheckpoint
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetMaxBytes() *SetMaxBytes {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetMaxBytes); ok {
+			return x.SetMaxBytes
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPurgeWorkspace() *PurgeWorkspace {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_PurgeWorkspace); ok {
+			return x.PurgeWorkspace
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTick() *Tick {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_Tick); ok {
@@ -311,6 +431,51 @@ func (x *Command) GetFinishCollection() *FinishCollection {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_FinishCollection); ok {
 			return x.FinishCollection
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRaiseFormatVersion() *RaiseFormatVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RaiseFormatVersion); ok {
+			return x.RaiseFormatVersion
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCompleteKeyedSum() *CompleteKeyedSum {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CompleteKeyedSum); ok {
+			return x.CompleteKeyedSum
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeIdentity() *RevokeIdentity {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RevokeIdentity); ok {
+			return x.RevokeIdentity
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFinishPurge() *FinishPurge {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinishPurge); ok {
+			return x.FinishPurge
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDropUploads() *DropUploads {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DropUploads); ok {
+			return x.DropUploads
 		}
 	}
 	return nil
@@ -368,6 +533,22 @@ type Command_SetRules struct {
 	SetRules *SetRules `protobuf:"bytes,21,opt,name=set_rules,json=setRules,proto3,oneof"`
 }
 
+type Command_CreateCheckpoint struct {
+	CreateCheckpoint *CreateCheckpoint `protobuf:"bytes,30,opt,name=create_checkpoint,json=createCheckpoint,proto3,oneof"`
+}
+
+type Command_DeleteCheckpoint struct {
+	DeleteCheckpoint *DeleteCheckpoint `protobuf:"bytes,31,opt,name=delete_checkpoint,json=deleteCheckpoint,proto3,oneof"`
+}
+
+type Command_SetMaxBytes struct {
+	SetMaxBytes *SetMaxBytes `protobuf:"bytes,40,opt,name=set_max_bytes,json=setMaxBytes,proto3,oneof"`
+}
+
+type Command_PurgeWorkspace struct {
+	PurgeWorkspace *PurgeWorkspace `protobuf:"bytes,41,opt,name=purge_workspace,json=purgeWorkspace,proto3,oneof"`
+}
+
 type Command_Tick struct {
 	// Only storage nodes may propose field numbers from 100 on.
 	Tick *Tick `protobuf:"bytes,100,opt,name=tick,proto3,oneof"`
@@ -391,6 +572,26 @@ type Command_CompactWorkspace struct {
 
 type Command_FinishCollection struct {
 	FinishCollection *FinishCollection `protobuf:"bytes,105,opt,name=finish_collection,json=finishCollection,proto3,oneof"`
+}
+
+type Command_RaiseFormatVersion struct {
+	RaiseFormatVersion *RaiseFormatVersion `protobuf:"bytes,106,opt,name=raise_format_version,json=raiseFormatVersion,proto3,oneof"`
+}
+
+type Command_CompleteKeyedSum struct {
+	CompleteKeyedSum *CompleteKeyedSum `protobuf:"bytes,107,opt,name=complete_keyed_sum,json=completeKeyedSum,proto3,oneof"`
+}
+
+type Command_RevokeIdentity struct {
+	RevokeIdentity *RevokeIdentity `protobuf:"bytes,108,opt,name=revoke_identity,json=revokeIdentity,proto3,oneof"`
+}
+
+type Command_FinishPurge struct {
+	FinishPurge *FinishPurge `protobuf:"bytes,120,opt,name=finish_purge,json=finishPurge,proto3,oneof"`
+}
+
+type Command_DropUploads struct {
+	DropUploads *DropUploads `protobuf:"bytes,121,opt,name=drop_uploads,json=dropUploads,proto3,oneof"`
 }
 
 func (*Command_OpenMount) isCommand_Operation() {}
@@ -417,6 +618,14 @@ func (*Command_UndeleteWorkspace) isCommand_Operation() {}
 
 func (*Command_SetRules) isCommand_Operation() {}
 
+func (*Command_CreateCheckpoint) isCommand_Operation() {}
+
+func (*Command_DeleteCheckpoint) isCommand_Operation() {}
+
+func (*Command_SetMaxBytes) isCommand_Operation() {}
+
+func (*Command_PurgeWorkspace) isCommand_Operation() {}
+
 func (*Command_Tick) isCommand_Operation() {}
 
 func (*Command_UpdatePack) isCommand_Operation() {}
@@ -428,6 +637,16 @@ func (*Command_PruneRecords) isCommand_Operation() {}
 func (*Command_CompactWorkspace) isCommand_Operation() {}
 
 func (*Command_FinishCollection) isCommand_Operation() {}
+
+func (*Command_RaiseFormatVersion) isCommand_Operation() {}
+
+func (*Command_CompleteKeyedSum) isCommand_Operation() {}
+
+func (*Command_RevokeIdentity) isCommand_Operation() {}
+
+func (*Command_FinishPurge) isCommand_Operation() {}
+
+func (*Command_DropUploads) isCommand_Operation() {}
 
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -446,8 +665,18 @@ type Result struct {
 	// RenewSession: the listed IDs that are neither an open mount nor an open stage at this index.
 	ExpiredMountIds [][]byte `protobuf:"bytes,8,rep,name=expired_mount_ids,json=expiredMountIds,proto3" json:"expired_mount_ids,omitempty"`
 	LeaseTtlNs      int64    `protobuf:"varint,9,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The format version that is active after this entry. A build that supports only version 1 leaves it 0.
+	FormatVersion uint32 `protobuf:"varint,10,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Since version 2. OpenMount: the key of generation.keyed_digest. It must never reach a run.
+	DigestKey []byte `protobuf:"bytes,11,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
+	// Since version 2. The request_description of the command that used the request_key first.
+	RequestDescription string `protobuf:"bytes,12,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
+	// Since version 2. What an accepted Commit did not write as it was sent.
+	Omissions *Omissions `protobuf:"bytes,20,opt,name=omissions,proto3" json:"omissions,omitempty"`
+	// Since version 2. The checkpoint that was created or deleted.
+	Checkpoint    *CheckpointInfo `protobuf:"bytes,30,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -543,6 +772,211 @@ func (x *Result) GetLeaseTtlNs() int64 {
 	return 0
 }
 
+func (x *Result) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Result) GetDigestKey() []byte {
+	if x != nil {
+		return x.DigestKey
+	}
+	return nil
+}
+
+func (x *Result) GetRequestDescription() string {
+	if x != nil {
+		return x.RequestDescription
+	}
+	return ""
+}
+
+func (x *Result) GetOmissions() *Omissions {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+func (x *Result) GetCheckpoint() *CheckpointInfo {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+// Activates a format version. The leader proposes it after every member has said that it supports that version.
+type RaiseFormatVersion struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Version         uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	PolledMemberIds []uint64               `protobuf:"varint,2,rep,packed,name=polled_member_ids,json=polledMemberIds,proto3" json:"polled_member_ids,omitempty"`
+	// Random. It becomes the cluster's digest key, unless there is one.
+	DigestKey     []byte `protobuf:"bytes,3,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFormatVersion) Reset() {
+	*x = RaiseFormatVersion{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFormatVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFormatVersion) ProtoMessage() {}
+
+func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
+func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RaiseFormatVersion) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RaiseFormatVersion) GetPolledMemberIds() []uint64 {
+	if x != nil {
+		return x.PolledMemberIds
+	}
+	return nil
+}
+
+func (x *RaiseFormatVersion) GetDigestKey() []byte {
+	if x != nil {
+		return x.DigestKey
+	}
+	return nil
+}
+
+// Since version 2. Gives a keyed digest to a workspace that is older than the digest key. Idempotent.
+type CompleteKeyedSum struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// What the workspace's keyed sum lacks. Commits do not change that.
+	MissingSum []byte `protobuf:"bytes,2,opt,name=missing_sum,json=missingSum,proto3" json:"missing_sum,omitempty"`
+	// What its stored_bytes lack, which is constant too.
+	MissingStoredBytes int64 `protobuf:"varint,3,opt,name=missing_stored_bytes,json=missingStoredBytes,proto3" json:"missing_stored_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CompleteKeyedSum) Reset() {
+	*x = CompleteKeyedSum{}
+	mi := &file_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompleteKeyedSum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompleteKeyedSum) ProtoMessage() {}
+
+func (x *CompleteKeyedSum) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompleteKeyedSum.ProtoReflect.Descriptor instead.
+func (*CompleteKeyedSum) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CompleteKeyedSum) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CompleteKeyedSum) GetMissingSum() []byte {
+	if x != nil {
+		return x.MissingSum
+	}
+	return nil
+}
+
+func (x *CompleteKeyedSum) GetMissingStoredBytes() int64 {
+	if x != nil {
+		return x.MissingStoredBytes
+	}
+	return 0
+}
+
+// Since version 2. Ends a node's access for good, and releases its mounts and stages. Idempotent.
+type RevokeIdentity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeIdentity) Reset() {
+	*x = RevokeIdentity{}
+	mi := &file_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeIdentity) ProtoMessage() {}
+
+func (x *RevokeIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeIdentity.ProtoReflect.Descriptor instead.
+func (*RevokeIdentity) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RevokeIdentity) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Reads a generation and pins it. Idempotent by mount_id. Apply ignores request_key.
 type OpenMount struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -553,15 +987,17 @@ type OpenMount struct {
 	// A second generation to pin, as the source of a restore.
 	SourceGeneration uint64 `protobuf:"varint,4,opt,name=source_generation,json=sourceGeneration,proto3" json:"source_generation,omitempty"`
 	// If set, the workspace must have this ID: a name can be reused.
-	WorkspaceId   []byte            `protobuf:"bytes,5,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	WorkspaceId []byte            `protobuf:"bytes,5,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Labels      map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Since version 2. The mount pins this checkpoint's generation, and inherits its commits.
+	CheckpointId  []byte `protobuf:"bytes,15,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenMount) Reset() {
 	*x = OpenMount{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +1009,7 @@ func (x *OpenMount) String() string {
 func (*OpenMount) ProtoMessage() {}
 
 func (x *OpenMount) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +1022,7 @@ func (x *OpenMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMount.ProtoReflect.Descriptor instead.
 func (*OpenMount) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OpenMount) GetMountId() []byte {
@@ -631,6 +1067,13 @@ func (x *OpenMount) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *OpenMount) GetCheckpointId() []byte {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return nil
+}
+
 type CloseMounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MountIds      [][]byte               `protobuf:"bytes,1,rep,name=mount_ids,json=mountIds,proto3" json:"mount_ids,omitempty"`
@@ -640,7 +1083,7 @@ type CloseMounts struct {
 
 func (x *CloseMounts) Reset() {
 	*x = CloseMounts{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +1095,7 @@ func (x *CloseMounts) String() string {
 func (*CloseMounts) ProtoMessage() {}
 
 func (x *CloseMounts) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +1108,7 @@ func (x *CloseMounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseMounts.ProtoReflect.Descriptor instead.
 func (*CloseMounts) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CloseMounts) GetMountIds() [][]byte {
@@ -682,14 +1125,16 @@ type RenewSession struct {
 	// A log index that the executor had seen before it built the list.
 	ObservedIndex uint64 `protobuf:"varint,1,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
 	// Mount IDs, stage IDs and unresolved request IDs.
-	LiveIds       [][]byte `protobuf:"bytes,2,rep,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
+	LiveIds [][]byte `protobuf:"bytes,2,rep,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
+	// Since version 2.
+	Erasure       *ErasureProgress `protobuf:"bytes,3,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewSession) Reset() {
 	*x = RenewSession{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +1146,7 @@ func (x *RenewSession) String() string {
 func (*RenewSession) ProtoMessage() {}
 
 func (x *RenewSession) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +1159,7 @@ func (x *RenewSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSession.ProtoReflect.Descriptor instead.
 func (*RenewSession) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewSession) GetObservedIndex() uint64 {
@@ -731,6 +1176,13 @@ func (x *RenewSession) GetLiveIds() [][]byte {
 	return nil
 }
 
+func (x *RenewSession) GetErasure() *ErasureProgress {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
 // Names a file of a pinned generation, whose chunks a change reuses.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -742,7 +1194,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1206,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1219,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Source) GetGeneration() uint64 {
@@ -790,13 +1242,21 @@ type Change struct {
 	// The path's base: at least the mount's generation. 0 means the mount's generation.
 	BaseGeneration uint64    `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
 	Sources        []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 2. The change saves the entry's modification time and nothing else, and never conflicts.
+	IsTimeOnly bool `protobuf:"varint,8,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
+	// Since version 2.
+	Role ChangeRole `protobuf:"varint,9,opt,name=role,proto3,enum=snapws.v1.ChangeRole" json:"role,omitempty"`
+	// Since version 2. The index of a source's modification time among the distinct times of its commit's sources.
+	TimeRank uint32 `protobuf:"varint,10,opt,name=time_rank,json=timeRank,proto3" json:"time_rank,omitempty"`
+	// Since version 2. What the sender merged with, before a generation had it. The path conflicts exactly if its content is another.
+	Expected      *Entry `protobuf:"bytes,20,opt,name=expected,proto3" json:"expected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1268,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1281,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetEntry() *Entry {
@@ -845,6 +1305,34 @@ func (x *Change) GetSources() []*Source {
 	return nil
 }
 
+func (x *Change) GetIsTimeOnly() bool {
+	if x != nil {
+		return x.IsTimeOnly
+	}
+	return false
+}
+
+func (x *Change) GetRole() ChangeRole {
+	if x != nil {
+		return x.Role
+	}
+	return ChangeRole_CHANGE_ROLE_UNSPECIFIED
+}
+
+func (x *Change) GetTimeRank() uint32 {
+	if x != nil {
+		return x.TimeRank
+	}
+	return 0
+}
+
+func (x *Change) GetExpected() *Entry {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
 // Changes are sorted by path, also across the batches of a stage. A directory
 // that is deleted or replaced lists its descendants as deleted.
 type Delta struct {
@@ -859,7 +1347,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1359,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1372,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delta) GetChanges() []*Change {
@@ -914,13 +1402,18 @@ type Precondition struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Path           []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	BaseGeneration uint64                 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 2. Narrows the precondition to the paths below path whose remainder matches this glob, with their descendants.
+	Glob string `protobuf:"bytes,3,opt,name=glob,proto3" json:"glob,omitempty"`
+	// Since version 2. The commit deletes the directory at path and creates it again.
+	// Once it is accepted, other mounts of older generations cannot change anything in that directory.
+	ReplacesDirectory bool `protobuf:"varint,4,opt,name=replaces_directory,json=replacesDirectory,proto3" json:"replaces_directory,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1425,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1438,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Precondition) GetPath() []byte {
@@ -962,23 +1455,44 @@ func (x *Precondition) GetBaseGeneration() uint64 {
 	return 0
 }
 
+func (x *Precondition) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+func (x *Precondition) GetReplacesDirectory() bool {
+	if x != nil {
+		return x.ReplacesDirectory
+	}
+	return false
+}
+
 // Adds one bounded batch to a stage. Idempotent by (stage_id, batch_index); batches arrive in order.
+// Since version 2, a batch of a commit that has only changes may precede up to three others, but not batch 0.
 // A refusal aborts the stage, except a conflict, which the publishing Commit reports and records.
 type StageDelta struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StageId    []byte                 `protobuf:"bytes,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
 	BatchIndex uint32                 `protobuf:"varint,2,opt,name=batch_index,json=batchIndex,proto3" json:"batch_index,omitempty"`
 	// For a commit. Empty for a workspace that CreateWorkspace publishes later.
-	MountId       []byte `protobuf:"bytes,3,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
-	WorkspaceId   []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Delta         *Delta `protobuf:"bytes,5,opt,name=delta,proto3" json:"delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MountId     []byte `protobuf:"bytes,3,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	WorkspaceId []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Delta       *Delta `protobuf:"bytes,5,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Since version 2. Only in batch 0 of a new workspace, which then has no delta. The workspace starts as a fork of this
+	// generation of a live workspace. The other batches are changes to it, and their sources name its files.
+	ParentId         []byte `protobuf:"bytes,6,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	ParentGeneration uint64 `protobuf:"varint,7,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
+	// If the generation has another, as after a restore of the cluster, the answer is not_found.
+	ParentKeyedDigest []byte `protobuf:"bytes,8,opt,name=parent_keyed_digest,json=parentKeyedDigest,proto3" json:"parent_keyed_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StageDelta) Reset() {
 	*x = StageDelta{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1504,7 @@ func (x *StageDelta) String() string {
 func (*StageDelta) ProtoMessage() {}
 
 func (x *StageDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1517,7 @@ func (x *StageDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDelta.ProtoReflect.Descriptor instead.
 func (*StageDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageDelta) GetStageId() []byte {
@@ -1041,6 +1555,27 @@ func (x *StageDelta) GetDelta() *Delta {
 	return nil
 }
 
+func (x *StageDelta) GetParentId() []byte {
+	if x != nil {
+		return x.ParentId
+	}
+	return nil
+}
+
+func (x *StageDelta) GetParentGeneration() uint64 {
+	if x != nil {
+		return x.ParentGeneration
+	}
+	return 0
+}
+
+func (x *StageDelta) GetParentKeyedDigest() []byte {
+	if x != nil {
+		return x.ParentKeyedDigest
+	}
+	return nil
+}
+
 type AbortStage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StageId       []byte                 `protobuf:"bytes,1,opt,name=stage_id,json=stageId,proto3" json:"stage_id,omitempty"`
@@ -1050,7 +1585,7 @@ type AbortStage struct {
 
 func (x *AbortStage) Reset() {
 	*x = AbortStage{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1597,7 @@ func (x *AbortStage) String() string {
 func (*AbortStage) ProtoMessage() {}
 
 func (x *AbortStage) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1610,7 @@ func (x *AbortStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStage.ProtoReflect.Descriptor instead.
 func (*AbortStage) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortStage) GetStageId() []byte {
@@ -1097,7 +1632,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1644,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1657,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Payload) GetDelta() *Delta {
@@ -1158,13 +1693,24 @@ type Commit struct {
 	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// The reservation that this commit uses and ends. Apply ignores it.
 	ReservationId []byte `protobuf:"bytes,8,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Since version 2. The last generation that the sender knows this mount to have committed, or 0.
+	// If the mount has committed a later one, the sender has lost state, and the commit is refused.
+	LastGeneration *uint64 `protobuf:"varint,9,opt,name=last_generation,json=lastGeneration,proto3,oneof" json:"last_generation,omitempty"`
+	// Since version 2. The files and directories from which the changes with CHANGE_ROLE_OUTPUT may be built. The root is empty.
+	OutputInputs [][]byte `protobuf:"bytes,20,rep,name=output_inputs,json=outputInputs,proto3" json:"output_inputs,omitempty"`
+	// Since version 2. The distinct CheckpointedChange.change_set_id of the changes.
+	ChangeSetIds [][]byte `protobuf:"bytes,35,rep,name=change_set_ids,json=changeSetIds,proto3" json:"change_set_ids,omitempty"`
+	// Since version 2. The generation that a live rebase has brought into the mount, or 0. Earlier commits are not concurrent with this one.
+	RebasedGeneration uint64 `protobuf:"varint,40,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
+	// Since version 2. Unless it is 0, the commit has nothing to write, and only records its request_key with this generation. It needs no mount.
+	UnchangedGeneration uint64 `protobuf:"varint,50,opt,name=unchanged_generation,json=unchangedGeneration,proto3" json:"unchanged_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1722,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1735,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetMountId() []byte {
@@ -1248,6 +1794,146 @@ func (x *Commit) GetReservationId() []byte {
 	return nil
 }
 
+func (x *Commit) GetLastGeneration() uint64 {
+	if x != nil && x.LastGeneration != nil {
+		return *x.LastGeneration
+	}
+	return 0
+}
+
+func (x *Commit) GetOutputInputs() [][]byte {
+	if x != nil {
+		return x.OutputInputs
+	}
+	return nil
+}
+
+func (x *Commit) GetChangeSetIds() [][]byte {
+	if x != nil {
+		return x.ChangeSetIds
+	}
+	return nil
+}
+
+func (x *Commit) GetRebasedGeneration() uint64 {
+	if x != nil {
+		return x.RebasedGeneration
+	}
+	return 0
+}
+
+func (x *Commit) GetUnchangedGeneration() uint64 {
+	if x != nil {
+		return x.UnchangedGeneration
+	}
+	return 0
+}
+
+// Since version 2. The payload is that of a new workspace whose ID is checkpoint_id.
+type CreateCheckpoint struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CheckpointId []byte                 `protobuf:"bytes,1,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	Payload      *Payload               `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// The original mount, and its workspace.
+	MountId     []byte `protobuf:"bytes,3,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	WorkspaceId []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// As in Commit.
+	LastGeneration uint64 `protobuf:"varint,5,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
+	// 0 for the retention.
+	TtlNs         int64  `protobuf:"varint,6,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	PublicMountId string `protobuf:"bytes,7,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
+	// The mount's CommitState.change_set_count.
+	ChangeSetCount uint64 `protobuf:"varint,8,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CreateCheckpoint) Reset() {
+	*x = CreateCheckpoint{}
+	mi := &file_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateCheckpoint) ProtoMessage() {}
+
+func (x *CreateCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateCheckpoint.ProtoReflect.Descriptor instead.
+func (*CreateCheckpoint) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CreateCheckpoint) GetCheckpointId() []byte {
+	if x != nil {
+		return x.CheckpointId
+	}
+	return nil
+}
+
+func (x *CreateCheckpoint) GetPayload() *Payload {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *CreateCheckpoint) GetMountId() []byte {
+	if x != nil {
+		return x.MountId
+	}
+	return nil
+}
+
+func (x *CreateCheckpoint) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CreateCheckpoint) GetLastGeneration() uint64 {
+	if x != nil {
+		return x.LastGeneration
+	}
+	return 0
+}
+
+func (x *CreateCheckpoint) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
+func (x *CreateCheckpoint) GetPublicMountId() string {
+	if x != nil {
+		return x.PublicMountId
+	}
+	return ""
+}
+
+func (x *CreateCheckpoint) GetChangeSetCount() uint64 {
+	if x != nil {
+		return x.ChangeSetCount
+	}
+	return 0
+}
+
 type CreateWorkspace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1263,7 +1949,7 @@ type CreateWorkspace struct {
 
 func (x *CreateWorkspace) Reset() {
 	*x = CreateWorkspace{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1961,7 @@ func (x *CreateWorkspace) String() string {
 func (*CreateWorkspace) ProtoMessage() {}
 
 func (x *CreateWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1974,7 @@ func (x *CreateWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateWorkspace.ProtoReflect.Descriptor instead.
 func (*CreateWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateWorkspace) GetName() string {
@@ -1337,17 +2023,19 @@ type ForkWorkspace struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	// 0 for the head.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	WorkspaceId   []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Author        string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	Generation  uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Name        string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	WorkspaceId []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Author      string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
+	// Since version 2. Unless it is 0, the fork is deleted after this duration, once nothing pins it.
+	TtlNs         int64 `protobuf:"varint,15,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkWorkspace) Reset() {
 	*x = ForkWorkspace{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +2047,7 @@ func (x *ForkWorkspace) String() string {
 func (*ForkWorkspace) ProtoMessage() {}
 
 func (x *ForkWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +2060,7 @@ func (x *ForkWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkWorkspace.ProtoReflect.Descriptor instead.
 func (*ForkWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForkWorkspace) GetSource() string {
@@ -1410,6 +2098,13 @@ func (x *ForkWorkspace) GetAuthor() string {
 	return ""
 }
 
+func (x *ForkWorkspace) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
 type SetTag struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -1423,7 +2118,7 @@ type SetTag struct {
 
 func (x *SetTag) Reset() {
 	*x = SetTag{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +2130,7 @@ func (x *SetTag) String() string {
 func (*SetTag) ProtoMessage() {}
 
 func (x *SetTag) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +2143,7 @@ func (x *SetTag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTag.ProtoReflect.Descriptor instead.
 func (*SetTag) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetTag) GetWorkspace() string {
@@ -1488,7 +2183,7 @@ type DeleteWorkspace struct {
 
 func (x *DeleteWorkspace) Reset() {
 	*x = DeleteWorkspace{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +2195,7 @@ func (x *DeleteWorkspace) String() string {
 func (*DeleteWorkspace) ProtoMessage() {}
 
 func (x *DeleteWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +2208,7 @@ func (x *DeleteWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteWorkspace.ProtoReflect.Descriptor instead.
 func (*DeleteWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteWorkspace) GetWorkspace() string {
@@ -1524,15 +2219,19 @@ func (x *DeleteWorkspace) GetWorkspace() string {
 }
 
 type UndeleteWorkspace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// Since version 2. Empty for the workspace of that name that was deleted last.
+	WorkspaceId []byte `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Since version 2. Empty to keep the name.
+	NewName       string `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UndeleteWorkspace) Reset() {
 	*x = UndeleteWorkspace{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +2243,7 @@ func (x *UndeleteWorkspace) String() string {
 func (*UndeleteWorkspace) ProtoMessage() {}
 
 func (x *UndeleteWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,12 +2256,26 @@ func (x *UndeleteWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteWorkspace.ProtoReflect.Descriptor instead.
 func (*UndeleteWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UndeleteWorkspace) GetWorkspace() string {
 	if x != nil {
 		return x.Workspace
+	}
+	return ""
+}
+
+func (x *UndeleteWorkspace) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *UndeleteWorkspace) GetNewName() string {
+	if x != nil {
+		return x.NewName
 	}
 	return ""
 }
@@ -1577,7 +2290,7 @@ type SetRules struct {
 
 func (x *SetRules) Reset() {
 	*x = SetRules{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +2302,7 @@ func (x *SetRules) String() string {
 func (*SetRules) ProtoMessage() {}
 
 func (x *SetRules) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +2315,7 @@ func (x *SetRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
 func (*SetRules) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetRules) GetWorkspace() string {
@@ -1619,7 +2332,7 @@ func (x *SetRules) GetRules() *PathRules {
 	return nil
 }
 
-// The leader proposes a Tick periodically. It carries the leader's settings, so that apply
+// The leader proposes a Tick periodically. It carries the nodes' settings, so that apply
 // is deterministic, and does a bounded amount of expiry and pruning. Its result is in_progress
 // while more is due.
 type Tick struct {
@@ -1627,14 +2340,16 @@ type Tick struct {
 	RetentionNs int64                  `protobuf:"varint,1,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
 	LeaseTtlNs  int64                  `protobuf:"varint,2,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
 	// Ignore the two settings.
-	KeepSettings  bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepSettings bool `protobuf:"varint,3,opt,name=keep_settings,json=keepSettings,proto3" json:"keep_settings,omitempty"`
+	// Since version 2. The members that the leader could poll. If there are any, they replace the two settings.
+	MemberSettings []*MemberSettings `protobuf:"bytes,4,rep,name=member_settings,json=memberSettings,proto3" json:"member_settings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +2361,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +2374,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tick) GetRetentionNs() int64 {
@@ -1683,6 +2398,13 @@ func (x *Tick) GetKeepSettings() bool {
 	return false
 }
 
+func (x *Tick) GetMemberSettings() []*MemberSettings {
+	if x != nil {
+		return x.MemberSettings
+	}
+	return nil
+}
+
 // Replaces a pack's layout or shard list, if its record is still at pack.version.
 // Shards that the record already has need no fresh receipt. Another version is refused with conflict.
 type UpdatePack struct {
@@ -1694,7 +2416,7 @@ type UpdatePack struct {
 
 func (x *UpdatePack) Reset() {
 	*x = UpdatePack{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +2428,7 @@ func (x *UpdatePack) String() string {
 func (*UpdatePack) ProtoMessage() {}
 
 func (x *UpdatePack) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +2441,7 @@ func (x *UpdatePack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePack.ProtoReflect.Descriptor instead.
 func (*UpdatePack) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdatePack) GetPack() *Pack {
@@ -1740,7 +2462,7 @@ type ExpireGenerations struct {
 
 func (x *ExpireGenerations) Reset() {
 	*x = ExpireGenerations{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +2474,7 @@ func (x *ExpireGenerations) String() string {
 func (*ExpireGenerations) ProtoMessage() {}
 
 func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +2487,7 @@ func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireGenerations.ProtoReflect.Descriptor instead.
 func (*ExpireGenerations) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpireGenerations) GetWorkspaceId() []byte {
@@ -1796,7 +2518,7 @@ type PruneRecords struct {
 
 func (x *PruneRecords) Reset() {
 	*x = PruneRecords{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +2530,7 @@ func (x *PruneRecords) String() string {
 func (*PruneRecords) ProtoMessage() {}
 
 func (x *PruneRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +2543,7 @@ func (x *PruneRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRecords.ProtoReflect.Descriptor instead.
 func (*PruneRecords) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PruneRecords) GetWorkspaceId() []byte {
@@ -1861,7 +2583,7 @@ type CompactWorkspace struct {
 
 func (x *CompactWorkspace) Reset() {
 	*x = CompactWorkspace{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2595,7 @@ func (x *CompactWorkspace) String() string {
 func (*CompactWorkspace) ProtoMessage() {}
 
 func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2608,7 @@ func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactWorkspace.ProtoReflect.Descriptor instead.
 func (*CompactWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompactWorkspace) GetWorkspaceId() []byte {
@@ -1949,7 +2671,7 @@ type FinishCollection struct {
 
 func (x *FinishCollection) Reset() {
 	*x = FinishCollection{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2683,7 @@ func (x *FinishCollection) String() string {
 func (*FinishCollection) ProtoMessage() {}
 
 func (x *FinishCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2696,7 @@ func (x *FinishCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCollection.ProtoReflect.Descriptor instead.
 func (*FinishCollection) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FinishCollection) GetWorkspaceId() []byte {
@@ -2023,14 +2745,14 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vstate.proto\"\xe7\n" +
-	"\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vstate.proto\x1a\vusage.proto\"\x94\x10\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
 	"\fissued_clock\x18\x02 \x01(\x03R\vissuedClock\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
-	"requestKey\x12\x18\n" +
+	"requestKey\x12/\n" +
+	"\x13request_description\x18\b \x01(\tR\x12requestDescription\x12\x18\n" +
 	"\asession\x18\x04 \x01(\tR\asession\x12 \n" +
 	"\fwall_time_ns\x18\x05 \x01(\x03R\n" +
 	"wallTimeNs\x12\x1d\n" +
@@ -2052,15 +2774,24 @@ const file_command_proto_rawDesc = "" +
 	"\aset_tag\x18\x12 \x01(\v2\x11.snapws.v1.SetTagH\x00R\x06setTag\x12G\n" +
 	"\x10delete_workspace\x18\x13 \x01(\v2\x1a.snapws.v1.DeleteWorkspaceH\x00R\x0fdeleteWorkspace\x12M\n" +
 	"\x12undelete_workspace\x18\x14 \x01(\v2\x1c.snapws.v1.UndeleteWorkspaceH\x00R\x11undeleteWorkspace\x122\n" +
-	"\tset_rules\x18\x15 \x01(\v2\x13.snapws.v1.SetRulesH\x00R\bsetRules\x12%\n" +
+	"\tset_rules\x18\x15 \x01(\v2\x13.snapws.v1.SetRulesH\x00R\bsetRules\x12J\n" +
+	"\x11create_checkpoint\x18\x1e \x01(\v2\x1b.snapws.v1.CreateCheckpointH\x00R\x10createCheckpoint\x12J\n" +
+	"\x11delete_checkpoint\x18\x1f \x01(\v2\x1b.snapws.v1.DeleteCheckpointH\x00R\x10deleteCheckpoint\x12<\n" +
+	"\rset_max_bytes\x18( \x01(\v2\x16.snapws.v1.SetMaxBytesH\x00R\vsetMaxBytes\x12D\n" +
+	"\x0fpurge_workspace\x18) \x01(\v2\x19.snapws.v1.PurgeWorkspaceH\x00R\x0epurgeWorkspace\x12%\n" +
 	"\x04tick\x18d \x01(\v2\x0f.snapws.v1.TickH\x00R\x04tick\x128\n" +
 	"\vupdate_pack\x18e \x01(\v2\x15.snapws.v1.UpdatePackH\x00R\n" +
 	"updatePack\x12M\n" +
 	"\x12expire_generations\x18f \x01(\v2\x1c.snapws.v1.ExpireGenerationsH\x00R\x11expireGenerations\x12>\n" +
 	"\rprune_records\x18g \x01(\v2\x17.snapws.v1.PruneRecordsH\x00R\fpruneRecords\x12J\n" +
 	"\x11compact_workspace\x18h \x01(\v2\x1b.snapws.v1.CompactWorkspaceH\x00R\x10compactWorkspace\x12J\n" +
-	"\x11finish_collection\x18i \x01(\v2\x1b.snapws.v1.FinishCollectionH\x00R\x10finishCollectionB\v\n" +
-	"\toperation\"\xda\x02\n" +
+	"\x11finish_collection\x18i \x01(\v2\x1b.snapws.v1.FinishCollectionH\x00R\x10finishCollection\x12Q\n" +
+	"\x14raise_format_version\x18j \x01(\v2\x1d.snapws.v1.RaiseFormatVersionH\x00R\x12raiseFormatVersion\x12K\n" +
+	"\x12complete_keyed_sum\x18k \x01(\v2\x1b.snapws.v1.CompleteKeyedSumH\x00R\x10completeKeyedSum\x12D\n" +
+	"\x0frevoke_identity\x18l \x01(\v2\x19.snapws.v1.RevokeIdentityH\x00R\x0erevokeIdentity\x12;\n" +
+	"\ffinish_purge\x18x \x01(\v2\x16.snapws.v1.FinishPurgeH\x00R\vfinishPurge\x12;\n" +
+	"\fdrop_uploads\x18y \x01(\v2\x16.snapws.v1.DropUploadsH\x00R\vdropUploadsB\v\n" +
+	"\toperation\"\xc0\x04\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -2074,7 +2805,28 @@ const file_command_proto_rawDesc = "" +
 	"\breplayed\x18\a \x01(\bR\breplayed\x12*\n" +
 	"\x11expired_mount_ids\x18\b \x03(\fR\x0fexpiredMountIds\x12 \n" +
 	"\flease_ttl_ns\x18\t \x01(\x03R\n" +
-	"leaseTtlNs\"\xa9\x02\n" +
+	"leaseTtlNs\x12%\n" +
+	"\x0eformat_version\x18\n" +
+	" \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\n" +
+	"digest_key\x18\v \x01(\fR\tdigestKey\x12/\n" +
+	"\x13request_description\x18\f \x01(\tR\x12requestDescription\x122\n" +
+	"\tomissions\x18\x14 \x01(\v2\x14.snapws.v1.OmissionsR\tomissions\x129\n" +
+	"\n" +
+	"checkpoint\x18\x1e \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +
+	"checkpoint\"y\n" +
+	"\x12RaiseFormatVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12*\n" +
+	"\x11polled_member_ids\x18\x02 \x03(\x04R\x0fpolledMemberIds\x12\x1d\n" +
+	"\n" +
+	"digest_key\x18\x03 \x01(\fR\tdigestKey\"\x88\x01\n" +
+	"\x10CompleteKeyedSum\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1f\n" +
+	"\vmissing_sum\x18\x02 \x01(\fR\n" +
+	"missingSum\x120\n" +
+	"\x14missing_stored_bytes\x18\x03 \x01(\x03R\x12missingStoredBytes\"$\n" +
+	"\x0eRevokeIdentity\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xce\x02\n" +
 	"\tOpenMount\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -2083,31 +2835,41 @@ const file_command_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11source_generation\x18\x04 \x01(\x04R\x10sourceGeneration\x12!\n" +
 	"\fworkspace_id\x18\x05 \x01(\fR\vworkspaceId\x128\n" +
-	"\x06labels\x18\x06 \x03(\v2 .snapws.v1.OpenMount.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x06 \x03(\v2 .snapws.v1.OpenMount.LabelsEntryR\x06labels\x12#\n" +
+	"\rcheckpoint_id\x18\x0f \x01(\fR\fcheckpointId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"*\n" +
 	"\vCloseMounts\x12\x1b\n" +
-	"\tmount_ids\x18\x01 \x03(\fR\bmountIds\"P\n" +
+	"\tmount_ids\x18\x01 \x03(\fR\bmountIds\"\x86\x01\n" +
 	"\fRenewSession\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x19\n" +
-	"\blive_ids\x18\x02 \x03(\fR\aliveIds\"<\n" +
+	"\blive_ids\x18\x02 \x03(\fR\aliveIds\x124\n" +
+	"\aerasure\x18\x03 \x01(\v2\x1a.snapws.v1.ErasureProgressR\aerasure\"<\n" +
 	"\x06Source\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\x86\x01\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\x9e\x02\n" +
 	"\x06Change\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12+\n" +
-	"\asources\x18\x03 \x03(\v2\x11.snapws.v1.SourceR\asources\"\x98\x01\n" +
+	"\asources\x18\x03 \x03(\v2\x11.snapws.v1.SourceR\asources\x12 \n" +
+	"\fis_time_only\x18\b \x01(\bR\n" +
+	"isTimeOnly\x12)\n" +
+	"\x04role\x18\t \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12\x1b\n" +
+	"\ttime_rank\x18\n" +
+	" \x01(\rR\btimeRank\x12,\n" +
+	"\bexpected\x18\x14 \x01(\v2\x10.snapws.v1.EntryR\bexpected\"\x98\x01\n" +
 	"\x05Delta\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.snapws.v1.ChangeR\achanges\x12;\n" +
 	"\rinline_chunks\x18\x02 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\x12%\n" +
-	"\x05packs\x18\x03 \x03(\v2\x0f.snapws.v1.PackR\x05packs\"K\n" +
+	"\x05packs\x18\x03 \x03(\v2\x0f.snapws.v1.PackR\x05packs\"\x8e\x01\n" +
 	"\fPrecondition\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
-	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\"\xae\x01\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x12\n" +
+	"\x04glob\x18\x03 \x01(\tR\x04glob\x12-\n" +
+	"\x12replaces_directory\x18\x04 \x01(\bR\x11replacesDirectory\"\xa8\x02\n" +
 	"\n" +
 	"StageDelta\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\fR\astageId\x12\x1f\n" +
@@ -2115,7 +2877,10 @@ const file_command_proto_rawDesc = "" +
 	"batchIndex\x12\x19\n" +
 	"\bmount_id\x18\x03 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12&\n" +
-	"\x05delta\x18\x05 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\"'\n" +
+	"\x05delta\x18\x05 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x1b\n" +
+	"\tparent_id\x18\x06 \x01(\fR\bparentId\x12+\n" +
+	"\x11parent_generation\x18\a \x01(\x04R\x10parentGeneration\x12.\n" +
+	"\x13parent_keyed_digest\x18\b \x01(\fR\x11parentKeyedDigest\"'\n" +
 	"\n" +
 	"AbortStage\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\fR\astageId\"m\n" +
@@ -2123,7 +2888,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\xae\x02\n" +
+	"batchCount\"\x9d\x04\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -2132,14 +2897,29 @@ const file_command_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12 \n" +
 	"\vprovisional\x18\a \x01(\bR\vprovisional\x12%\n" +
-	"\x0ereservation_id\x18\b \x01(\fR\rreservationId\"\xd4\x01\n" +
+	"\x0ereservation_id\x18\b \x01(\fR\rreservationId\x12,\n" +
+	"\x0flast_generation\x18\t \x01(\x04H\x00R\x0elastGeneration\x88\x01\x01\x12#\n" +
+	"\routput_inputs\x18\x14 \x03(\fR\foutputInputs\x12$\n" +
+	"\x0echange_set_ids\x18# \x03(\fR\fchangeSetIds\x12-\n" +
+	"\x12rebased_generation\x18( \x01(\x04R\x11rebasedGeneration\x121\n" +
+	"\x14unchanged_generation\x182 \x01(\x04R\x13unchangedGenerationB\x12\n" +
+	"\x10_last_generation\"\xb5\x02\n" +
+	"\x10CreateCheckpoint\x12#\n" +
+	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12,\n" +
+	"\apayload\x18\x02 \x01(\v2\x12.snapws.v1.PayloadR\apayload\x12\x19\n" +
+	"\bmount_id\x18\x03 \x01(\fR\amountId\x12!\n" +
+	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12'\n" +
+	"\x0flast_generation\x18\x05 \x01(\x04R\x0elastGeneration\x12\x15\n" +
+	"\x06ttl_ns\x18\x06 \x01(\x03R\x05ttlNs\x12&\n" +
+	"\x0fpublic_mount_id\x18\a \x01(\tR\rpublicMountId\x12(\n" +
+	"\x10change_set_count\x18\b \x01(\x04R\x0echangeSetCount\"\xd4\x01\n" +
 	"\x0fCreateWorkspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
 	"\apayload\x18\x03 \x01(\v2\x12.snapws.v1.PayloadR\apayload\x12\x16\n" +
 	"\x06author\x18\x04 \x01(\tR\x06author\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12*\n" +
-	"\x05rules\x18\x06 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"\x96\x01\n" +
+	"\x05rules\x18\x06 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"\xad\x01\n" +
 	"\rForkWorkspace\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1e\n" +
 	"\n" +
@@ -2147,7 +2927,8 @@ const file_command_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\"r\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\x12\x15\n" +
+	"\x06ttl_ns\x18\x0f \x01(\x03R\x05ttlNs\"r\n" +
 	"\x06SetTag\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -2156,17 +2937,20 @@ const file_command_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\"/\n" +
 	"\x0fDeleteWorkspace\x12\x1c\n" +
-	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"1\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"o\n" +
 	"\x11UndeleteWorkspace\x12\x1c\n" +
-	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"T\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12!\n" +
+	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x19\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\"T\n" +
 	"\bSetRules\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12*\n" +
-	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"p\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"\xb4\x01\n" +
 	"\x04Tick\x12!\n" +
 	"\fretention_ns\x18\x01 \x01(\x03R\vretentionNs\x12 \n" +
 	"\flease_ttl_ns\x18\x02 \x01(\x03R\n" +
 	"leaseTtlNs\x12#\n" +
-	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\"1\n" +
+	"\rkeep_settings\x18\x03 \x01(\bR\fkeepSettings\x12B\n" +
+	"\x0fmember_settings\x18\x04 \x03(\v2\x19.snapws.v1.MemberSettingsR\x0ememberSettings\"1\n" +
 	"\n" +
 	"UpdatePack\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\"X\n" +
@@ -2193,7 +2977,15 @@ const file_command_proto_rawDesc = "" +
 	"\tpaid_debt\x18\x04 \x01(\v2\x19.snapws.v1.CompactionDebtR\bpaidDebt\x12\x17\n" +
 	"\ais_full\x18\x05 \x01(\bR\x06isFull\x12(\n" +
 	"\rgarbage_clock\x18\x06 \x01(\x03H\x00R\fgarbageClock\x88\x01\x01B\x10\n" +
-	"\x0e_garbage_clockB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x0e_garbage_clock*\xaf\x01\n" +
+	"\n" +
+	"ChangeRole\x12\x1b\n" +
+	"\x17CHANGE_ROLE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12CHANGE_ROLE_SOURCE\x10\x01\x12\x1d\n" +
+	"\x19CHANGE_ROLE_PYTHON_SOURCE\x10\x02\x12\x16\n" +
+	"\x12CHANGE_ROLE_OUTPUT\x10\x03\x12\x1b\n" +
+	"\x17CHANGE_ROLE_REGENERABLE\x10\x04\x12\x18\n" +
+	"\x14CHANGE_ROLE_RESTORED\x10\x05B&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once
@@ -2207,87 +2999,118 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_command_proto_goTypes = []any{
-	(*Command)(nil),           // 0: snapws.v1.Command
-	(*Result)(nil),            // 1: snapws.v1.Result
-	(*OpenMount)(nil),         // 2: snapws.v1.OpenMount
-	(*CloseMounts)(nil),       // 3: snapws.v1.CloseMounts
-	(*RenewSession)(nil),      // 4: snapws.v1.RenewSession
-	(*Source)(nil),            // 5: snapws.v1.Source
-	(*Change)(nil),            // 6: snapws.v1.Change
-	(*Delta)(nil),             // 7: snapws.v1.Delta
-	(*Precondition)(nil),      // 8: snapws.v1.Precondition
-	(*StageDelta)(nil),        // 9: snapws.v1.StageDelta
-	(*AbortStage)(nil),        // 10: snapws.v1.AbortStage
-	(*Payload)(nil),           // 11: snapws.v1.Payload
-	(*Commit)(nil),            // 12: snapws.v1.Commit
-	(*CreateWorkspace)(nil),   // 13: snapws.v1.CreateWorkspace
-	(*ForkWorkspace)(nil),     // 14: snapws.v1.ForkWorkspace
-	(*SetTag)(nil),            // 15: snapws.v1.SetTag
-	(*DeleteWorkspace)(nil),   // 16: snapws.v1.DeleteWorkspace
-	(*UndeleteWorkspace)(nil), // 17: snapws.v1.UndeleteWorkspace
-	(*SetRules)(nil),          // 18: snapws.v1.SetRules
-	(*Tick)(nil),              // 19: snapws.v1.Tick
-	(*UpdatePack)(nil),        // 20: snapws.v1.UpdatePack
-	(*ExpireGenerations)(nil), // 21: snapws.v1.ExpireGenerations
-	(*PruneRecords)(nil),      // 22: snapws.v1.PruneRecords
-	(*CompactWorkspace)(nil),  // 23: snapws.v1.CompactWorkspace
-	(*FinishCollection)(nil),  // 24: snapws.v1.FinishCollection
-	nil,                       // 25: snapws.v1.OpenMount.LabelsEntry
-	(*Error)(nil),             // 26: snapws.v1.Error
-	(*WorkspaceInfo)(nil),     // 27: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),    // 28: snapws.v1.GenerationInfo
-	(*Entry)(nil),             // 29: snapws.v1.Entry
-	(*InlineChunk)(nil),       // 30: snapws.v1.InlineChunk
-	(*Pack)(nil),              // 31: snapws.v1.Pack
-	(*PathRules)(nil),         // 32: snapws.v1.PathRules
-	(*CompactionDebt)(nil),    // 33: snapws.v1.CompactionDebt
+	(ChangeRole)(0),            // 0: snapws.v1.ChangeRole
+	(*Command)(nil),            // 1: snapws.v1.Command
+	(*Result)(nil),             // 2: snapws.v1.Result
+	(*RaiseFormatVersion)(nil), // 3: snapws.v1.RaiseFormatVersion
+	(*CompleteKeyedSum)(nil),   // 4: snapws.v1.CompleteKeyedSum
+	(*RevokeIdentity)(nil),     // 5: snapws.v1.RevokeIdentity
+	(*OpenMount)(nil),          // 6: snapws.v1.OpenMount
+	(*CloseMounts)(nil),        // 7: snapws.v1.CloseMounts
+	(*RenewSession)(nil),       // 8: snapws.v1.RenewSession
+	(*Source)(nil),             // 9: snapws.v1.Source
+	(*Change)(nil),             // 10: snapws.v1.Change
+	(*Delta)(nil),              // 11: snapws.v1.Delta
+	(*Precondition)(nil),       // 12: snapws.v1.Precondition
+	(*StageDelta)(nil),         // 13: snapws.v1.StageDelta
+	(*AbortStage)(nil),         // 14: snapws.v1.AbortStage
+	(*Payload)(nil),            // 15: snapws.v1.Payload
+	(*Commit)(nil),             // 16: snapws.v1.Commit
+	(*CreateCheckpoint)(nil),   // 17: snapws.v1.CreateCheckpoint
+	(*CreateWorkspace)(nil),    // 18: snapws.v1.CreateWorkspace
+	(*ForkWorkspace)(nil),      // 19: snapws.v1.ForkWorkspace
+	(*SetTag)(nil),             // 20: snapws.v1.SetTag
+	(*DeleteWorkspace)(nil),    // 21: snapws.v1.DeleteWorkspace
+	(*UndeleteWorkspace)(nil),  // 22: snapws.v1.UndeleteWorkspace
+	(*SetRules)(nil),           // 23: snapws.v1.SetRules
+	(*Tick)(nil),               // 24: snapws.v1.Tick
+	(*UpdatePack)(nil),         // 25: snapws.v1.UpdatePack
+	(*ExpireGenerations)(nil),  // 26: snapws.v1.ExpireGenerations
+	(*PruneRecords)(nil),       // 27: snapws.v1.PruneRecords
+	(*CompactWorkspace)(nil),   // 28: snapws.v1.CompactWorkspace
+	(*FinishCollection)(nil),   // 29: snapws.v1.FinishCollection
+	nil,                        // 30: snapws.v1.OpenMount.LabelsEntry
+	(*Error)(nil),              // 31: snapws.v1.Error
+	(*DeleteCheckpoint)(nil),   // 32: snapws.v1.DeleteCheckpoint
+	(*SetMaxBytes)(nil),        // 33: snapws.v1.SetMaxBytes
+	(*PurgeWorkspace)(nil),     // 34: snapws.v1.PurgeWorkspace
+	(*FinishPurge)(nil),        // 35: snapws.v1.FinishPurge
+	(*DropUploads)(nil),        // 36: snapws.v1.DropUploads
+	(*WorkspaceInfo)(nil),      // 37: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),     // 38: snapws.v1.GenerationInfo
+	(*Omissions)(nil),          // 39: snapws.v1.Omissions
+	(*CheckpointInfo)(nil),     // 40: snapws.v1.CheckpointInfo
+	(*ErasureProgress)(nil),    // 41: snapws.v1.ErasureProgress
+	(*Entry)(nil),              // 42: snapws.v1.Entry
+	(*InlineChunk)(nil),        // 43: snapws.v1.InlineChunk
+	(*Pack)(nil),               // 44: snapws.v1.Pack
+	(*PathRules)(nil),          // 45: snapws.v1.PathRules
+	(*MemberSettings)(nil),     // 46: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),     // 47: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
-	26, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
-	2,  // 1: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
-	3,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
-	4,  // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
-	9,  // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
-	10, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
-	12, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
-	13, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
-	14, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
-	15, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
-	16, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
-	17, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
-	18, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
-	19, // 13: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
-	20, // 14: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
-	21, // 15: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
-	22, // 16: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
-	23, // 17: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
-	24, // 18: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
-	26, // 19: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	27, // 20: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	28, // 21: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	25, // 22: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	29, // 23: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	5,  // 24: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	6,  // 25: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	30, // 26: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	31, // 27: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	7,  // 28: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	7,  // 29: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	11, // 30: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	8,  // 31: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	11, // 32: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	32, // 33: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	32, // 34: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	31, // 35: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	31, // 36: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	33, // 37: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
+	6,  // 1: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
+	7,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
+	8,  // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
+	13, // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
+	14, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
+	16, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
+	18, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
+	19, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
+	20, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
+	21, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
+	22, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
+	23, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
+	17, // 13: snapws.v1.Command.create_checkpoint:type_name -> snapws.v1.CreateCheckpoint
+	32, // 14: snapws.v1.Command.delete_checkpoint:type_name -> snapws.v1.DeleteCheckpoint
+	33, // 15: snapws.v1.Command.set_max_bytes:type_name -> snapws.v1.SetMaxBytes
+	34, // 16: snapws.v1.Command.purge_workspace:type_name -> snapws.v1.PurgeWorkspace
+	24, // 17: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
+	25, // 18: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
+	26, // 19: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
+	27, // 20: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
+	28, // 21: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
+	29, // 22: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
+	3,  // 23: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
+	4,  // 24: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
+	5,  // 25: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
+	35, // 26: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
+	36, // 27: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
+	31, // 28: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	37, // 29: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	38, // 30: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	39, // 31: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
+	40, // 32: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	30, // 33: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	41, // 34: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
+	42, // 35: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	9,  // 36: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	0,  // 37: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
+	42, // 38: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
+	10, // 39: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	43, // 40: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	44, // 41: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	11, // 42: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	11, // 43: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	15, // 44: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	12, // 45: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	15, // 46: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	15, // 47: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	45, // 48: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	45, // 49: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	46, // 50: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	44, // 51: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	44, // 52: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	47, // 53: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -2295,9 +3118,12 @@ func file_command_proto_init() {
 	if File_command_proto != nil {
 		return
 	}
+	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_common_proto_init()
+	file_purge_proto_init()
 	file_state_proto_init()
+	file_usage_proto_init()
 	file_command_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_OpenMount)(nil),
 		(*Command_CloseMounts)(nil),
@@ -2311,26 +3137,37 @@ func file_command_proto_init() {
 		(*Command_DeleteWorkspace)(nil),
 		(*Command_UndeleteWorkspace)(nil),
 		(*Command_SetRules)(nil),
+		(*Command_CreateCheckpoint)(nil),
+		(*Command_DeleteCheckpoint)(nil),
+		(*Command_SetMaxBytes)(nil),
+		(*Command_PurgeWorkspace)(nil),
 		(*Command_Tick)(nil),
 		(*Command_UpdatePack)(nil),
 		(*Command_ExpireGenerations)(nil),
 		(*Command_PruneRecords)(nil),
 		(*Command_CompactWorkspace)(nil),
 		(*Command_FinishCollection)(nil),
+		(*Command_RaiseFormatVersion)(nil),
+		(*Command_CompleteKeyedSum)(nil),
+		(*Command_RevokeIdentity)(nil),
+		(*Command_FinishPurge)(nil),
+		(*Command_DropUploads)(nil),
 	}
-	file_command_proto_msgTypes[24].OneofWrappers = []any{}
+	file_command_proto_msgTypes[15].OneofWrappers = []any{}
+	file_command_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   26,
+			NumEnums:      1,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_command_proto_goTypes,
 		DependencyIndexes: file_command_proto_depIdxs,
+		EnumInfos:         file_command_proto_enumTypes,
 		MessageInfos:      file_command_proto_msgTypes,
 	}.Build()
 	File_command_proto = out.File

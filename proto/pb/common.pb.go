@@ -82,10 +82,12 @@ type Entry struct {
 	Size       int64                  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	ModifiedNs int64                  `protobuf:"zigzag64,5,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
 	// The concatenated 32-byte hashes of a file's chunks.
-	Chunks        []byte `protobuf:"bytes,6,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	Target        []byte `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chunks []byte `protobuf:"bytes,6,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Target []byte `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
+	// Since version 2. A directory has this instead of modified_ns, which the first release refuses there. 0 is unknown.
+	DirectoryModifiedNs int64 `protobuf:"zigzag64,8,opt,name=directory_modified_ns,json=directoryModifiedNs,proto3" json:"directory_modified_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -167,6 +169,85 @@ func (x *Entry) GetTarget() []byte {
 	return nil
 }
 
+func (x *Entry) GetDirectoryModifiedNs() int64 {
+	if x != nil {
+		return x.DirectoryModifiedNs
+	}
+	return 0
+}
+
+// A list of entries in compact form: see manifest.Packer.
+type PackedEntries struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EntryCount uint32                 `protobuf:"varint,1,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// The sum of the lengths of the paths.
+	PathBytes uint32 `protobuf:"varint,2,opt,name=path_bytes,json=pathBytes,proto3" json:"path_bytes,omitempty"`
+	// Everything but the hashes, encoded as a chunk is.
+	Fields []byte `protobuf:"bytes,3,opt,name=fields,proto3" json:"fields,omitempty"`
+	// The concatenated hashes of the files' chunks.
+	Hashes        []byte `protobuf:"bytes,4,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedEntries) Reset() {
+	*x = PackedEntries{}
+	mi := &file_common_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedEntries) ProtoMessage() {}
+
+func (x *PackedEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedEntries.ProtoReflect.Descriptor instead.
+func (*PackedEntries) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PackedEntries) GetEntryCount() uint32 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *PackedEntries) GetPathBytes() uint32 {
+	if x != nil {
+		return x.PathBytes
+	}
+	return 0
+}
+
+func (x *PackedEntries) GetFields() []byte {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *PackedEntries) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // An encoded chunk: see chunk.Encode.
 type InlineChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -178,7 +259,7 @@ type InlineChunk struct {
 
 func (x *InlineChunk) Reset() {
 	*x = InlineChunk{}
-	mi := &file_common_proto_msgTypes[1]
+	mi := &file_common_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +271,7 @@ func (x *InlineChunk) String() string {
 func (*InlineChunk) ProtoMessage() {}
 
 func (x *InlineChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[1]
+	mi := &file_common_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +284,7 @@ func (x *InlineChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InlineChunk.ProtoReflect.Descriptor instead.
 func (*InlineChunk) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{1}
+	return file_common_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InlineChunk) GetHash() []byte {
@@ -220,18 +301,73 @@ func (x *InlineChunk) GetData() []byte {
 	return nil
 }
 
+type PathChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// "added", "modified", "deleted", or "touched" if only the modification time of a file or symbolic link differs.
+	Kind          string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathChange) Reset() {
+	*x = PathChange{}
+	mi := &file_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathChange) ProtoMessage() {}
+
+func (x *PathChange) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathChange.ProtoReflect.Descriptor instead.
+func (*PathChange) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PathChange) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PathChange) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
 type Conflict struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Author        string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Path       []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Author     string                 `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
+	// Since version 2. The labels of the generation.
+	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_common_proto_msgTypes[2]
+	mi := &file_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +379,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[2]
+	mi := &file_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +392,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{2}
+	return file_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Conflict) GetPath() []byte {
@@ -280,6 +416,13 @@ func (x *Conflict) GetAuthor() string {
 	return ""
 }
 
+func (x *Conflict) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 // Travels in a Result or as a Connect error detail. Package apierror lists the codes.
 type Error struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +437,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +449,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[3]
+	mi := &file_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +462,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{3}
+	return file_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() string {
@@ -352,17 +495,21 @@ func (x *Error) GetLeaderId() uint64 {
 
 // Globs that a workspace adds to the default path rules.
 type PathRules struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Atomic        []string               `protobuf:"bytes,1,rep,name=atomic,proto3" json:"atomic,omitempty"`
-	Regenerable   []string               `protobuf:"bytes,2,rep,name=regenerable,proto3" json:"regenerable,omitempty"`
-	Exclude       []string               `protobuf:"bytes,3,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Atomic      []string               `protobuf:"bytes,1,rep,name=atomic,proto3" json:"atomic,omitempty"`
+	Regenerable []string               `protobuf:"bytes,2,rep,name=regenerable,proto3" json:"regenerable,omitempty"`
+	Exclude     []string               `protobuf:"bytes,3,rep,name=exclude,proto3" json:"exclude,omitempty"`
+	// Since version 2. The last rule that matches a path applies.
+	Merge []*MergeRule `protobuf:"bytes,4,rep,name=merge,proto3" json:"merge,omitempty"`
+	// Only in the response of Configure: as in WorkspaceInfo.
+	MaxBytes      int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PathRules) Reset() {
 	*x = PathRules{}
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +521,7 @@ func (x *PathRules) String() string {
 func (*PathRules) ProtoMessage() {}
 
 func (x *PathRules) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[4]
+	mi := &file_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +534,7 @@ func (x *PathRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRules.ProtoReflect.Descriptor instead.
 func (*PathRules) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{4}
+	return file_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PathRules) GetAtomic() []string {
@@ -411,6 +558,73 @@ func (x *PathRules) GetExclude() []string {
 	return nil
 }
 
+func (x *PathRules) GetMerge() []*MergeRule {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *PathRules) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type MergeRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Glob  string                 `protobuf:"bytes,1,opt,name=glob,proto3" json:"glob,omitempty"`
+	// "text", "union", "json" or "none".
+	Mode          string `protobuf:"bytes,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRule) Reset() {
+	*x = MergeRule{}
+	mi := &file_common_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRule) ProtoMessage() {}
+
+func (x *MergeRule) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRule.ProtoReflect.Descriptor instead.
+func (*MergeRule) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MergeRule) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+func (x *MergeRule) GetMode() string {
+	if x != nil {
+		return x.Mode
+	}
+	return ""
+}
+
 type GenerationInfo struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Generation     uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -423,13 +637,17 @@ type GenerationInfo struct {
 	EntryCount     int64                  `protobuf:"varint,8,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	TotalBytes     int64                  `protobuf:"varint,9,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	Tags           []string               `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 2. Unlike digest, a run cannot forge it.
+	KeyedDigest []byte `protobuf:"bytes,11,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
+	// Since version 2. The labels of the mount that committed it.
+	Labels        map[string]string `protobuf:"bytes,15,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +659,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[5]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +672,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{5}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationInfo) GetGeneration() uint64 {
@@ -527,20 +745,42 @@ func (x *GenerationInfo) GetTags() []string {
 	return nil
 }
 
+func (x *GenerationInfo) GetKeyedDigest() []byte {
+	if x != nil {
+		return x.KeyedDigest
+	}
+	return nil
+}
+
+func (x *GenerationInfo) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type WorkspaceInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	Rules         *PathRules             `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
-	Deleted       bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name       string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Rules      *PathRules             `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
+	Deleted    bool                   `protobuf:"varint,5,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// Since version 2. The wall time of the deletion.
+	DeletedNs int64 `protobuf:"varint,6,opt,name=deleted_ns,json=deletedNs,proto3" json:"deleted_ns,omitempty"`
+	// Since version 2. For a fork, the ID of its most distant ancestor, which may no longer exist.
+	RootId []byte `protobuf:"bytes,7,opt,name=root_id,json=rootId,proto3" json:"root_id,omitempty"`
+	// Since version 2. For a fork with a TTL, an estimate of the wall time at which that ends.
+	ExpiresNs int64 `protobuf:"varint,15,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	// Since version 2. Unless it is 0, no commit may grow the sum of the file sizes beyond it.
+	MaxBytes      int64 `protobuf:"varint,20,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkspaceInfo) Reset() {
 	*x = WorkspaceInfo{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +792,7 @@ func (x *WorkspaceInfo) String() string {
 func (*WorkspaceInfo) ProtoMessage() {}
 
 func (x *WorkspaceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +805,7 @@ func (x *WorkspaceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceInfo.ProtoReflect.Descriptor instead.
 func (*WorkspaceInfo) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WorkspaceInfo) GetId() []byte {
@@ -603,11 +843,39 @@ func (x *WorkspaceInfo) GetDeleted() bool {
 	return false
 }
 
+func (x *WorkspaceInfo) GetDeletedNs() int64 {
+	if x != nil {
+		return x.DeletedNs
+	}
+	return 0
+}
+
+func (x *WorkspaceInfo) GetRootId() []byte {
+	if x != nil {
+		return x.RootId
+	}
+	return nil
+}
+
+func (x *WorkspaceInfo) GetExpiresNs() int64 {
+	if x != nil {
+		return x.ExpiresNs
+	}
+	return 0
+}
+
+func (x *WorkspaceInfo) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
 	"\n" +
-	"\fcommon.proto\x12\tsnapws.v1\"\xbe\x01\n" +
+	"\fcommon.proto\x12\tsnapws.v1\"\xf2\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.snapws.v1.EntryKindR\x04kind\x12\x12\n" +
@@ -616,25 +884,46 @@ const file_common_proto_rawDesc = "" +
 	"\vmodified_ns\x18\x05 \x01(\x12R\n" +
 	"modifiedNs\x12\x16\n" +
 	"\x06chunks\x18\x06 \x01(\fR\x06chunks\x12\x16\n" +
-	"\x06target\x18\a \x01(\fR\x06target\"5\n" +
+	"\x06target\x18\a \x01(\fR\x06target\x122\n" +
+	"\x15directory_modified_ns\x18\b \x01(\x12R\x13directoryModifiedNs\"\x7f\n" +
+	"\rPackedEntries\x12\x1f\n" +
+	"\ventry_count\x18\x01 \x01(\rR\n" +
+	"entryCount\x12\x1d\n" +
+	"\n" +
+	"path_bytes\x18\x02 \x01(\rR\tpathBytes\x12\x16\n" +
+	"\x06fields\x18\x03 \x01(\fR\x06fields\x12\x16\n" +
+	"\x06hashes\x18\x04 \x01(\fR\x06hashes\"5\n" +
 	"\vInlineChunk\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"4\n" +
+	"\n" +
+	"PathChange\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\"\xca\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\x85\x01\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\x127\n" +
+	"\x06labels\x18\x04 \x03(\v2\x1f.snapws.v1.Conflict.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
 	"\tconflicts\x18\x03 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12\x1b\n" +
-	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\"_\n" +
+	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\"\xa8\x01\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +
-	"\aexclude\x18\x03 \x03(\tR\aexclude\"\xb3\x02\n" +
+	"\aexclude\x18\x03 \x03(\tR\aexclude\x12*\n" +
+	"\x05merge\x18\x04 \x03(\v2\x14.snapws.v1.MergeRuleR\x05merge\x12\x1b\n" +
+	"\tmax_bytes\x18\x14 \x01(\x03R\bmaxBytes\"3\n" +
+	"\tMergeRule\x12\x12\n" +
+	"\x04glob\x18\x01 \x01(\tR\x04glob\x12\x12\n" +
+	"\x04mode\x18\x02 \x01(\tR\x04mode\"\xd0\x03\n" +
 	"\x0eGenerationInfo\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -651,7 +940,12 @@ const file_common_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\t \x01(\x03R\n" +
 	"totalBytes\x12\x12\n" +
 	"\x04tags\x18\n" +
-	" \x03(\tR\x04tags\"\x99\x01\n" +
+	" \x03(\tR\x04tags\x12!\n" +
+	"\fkeyed_digest\x18\v \x01(\fR\vkeyedDigest\x12=\n" +
+	"\x06labels\x18\x0f \x03(\v2%.snapws.v1.GenerationInfo.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x02\n" +
 	"\rWorkspaceInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
@@ -659,7 +953,13 @@ const file_common_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12*\n" +
 	"\x05rules\x18\x04 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12\x18\n" +
-	"\adeleted\x18\x05 \x01(\bR\adeleted*i\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1d\n" +
+	"\n" +
+	"deleted_ns\x18\x06 \x01(\x03R\tdeletedNs\x12\x17\n" +
+	"\aroot_id\x18\a \x01(\fR\x06rootId\x12\x1d\n" +
+	"\n" +
+	"expires_ns\x18\x0f \x01(\x03R\texpiresNs\x12\x1b\n" +
+	"\tmax_bytes\x18\x14 \x01(\x03R\bmaxBytes*i\n" +
 	"\tEntryKind\x12\x15\n" +
 	"\x11ENTRY_KIND_ABSENT\x10\x00\x12\x13\n" +
 	"\x0fENTRY_KIND_FILE\x10\x01\x12\x18\n" +
@@ -679,26 +979,34 @@ func file_common_proto_rawDescGZIP() []byte {
 }
 
 var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_common_proto_goTypes = []any{
 	(EntryKind)(0),         // 0: snapws.v1.EntryKind
 	(*Entry)(nil),          // 1: snapws.v1.Entry
-	(*InlineChunk)(nil),    // 2: snapws.v1.InlineChunk
-	(*Conflict)(nil),       // 3: snapws.v1.Conflict
-	(*Error)(nil),          // 4: snapws.v1.Error
-	(*PathRules)(nil),      // 5: snapws.v1.PathRules
-	(*GenerationInfo)(nil), // 6: snapws.v1.GenerationInfo
-	(*WorkspaceInfo)(nil),  // 7: snapws.v1.WorkspaceInfo
+	(*PackedEntries)(nil),  // 2: snapws.v1.PackedEntries
+	(*InlineChunk)(nil),    // 3: snapws.v1.InlineChunk
+	(*PathChange)(nil),     // 4: snapws.v1.PathChange
+	(*Conflict)(nil),       // 5: snapws.v1.Conflict
+	(*Error)(nil),          // 6: snapws.v1.Error
+	(*PathRules)(nil),      // 7: snapws.v1.PathRules
+	(*MergeRule)(nil),      // 8: snapws.v1.MergeRule
+	(*GenerationInfo)(nil), // 9: snapws.v1.GenerationInfo
+	(*WorkspaceInfo)(nil),  // 10: snapws.v1.WorkspaceInfo
+	nil,                    // 11: snapws.v1.Conflict.LabelsEntry
+	nil,                    // 12: snapws.v1.GenerationInfo.LabelsEntry
 }
 var file_common_proto_depIdxs = []int32{
-	0, // 0: snapws.v1.Entry.kind:type_name -> snapws.v1.EntryKind
-	3, // 1: snapws.v1.Error.conflicts:type_name -> snapws.v1.Conflict
-	5, // 2: snapws.v1.WorkspaceInfo.rules:type_name -> snapws.v1.PathRules
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0,  // 0: snapws.v1.Entry.kind:type_name -> snapws.v1.EntryKind
+	11, // 1: snapws.v1.Conflict.labels:type_name -> snapws.v1.Conflict.LabelsEntry
+	5,  // 2: snapws.v1.Error.conflicts:type_name -> snapws.v1.Conflict
+	8,  // 3: snapws.v1.PathRules.merge:type_name -> snapws.v1.MergeRule
+	12, // 4: snapws.v1.GenerationInfo.labels:type_name -> snapws.v1.GenerationInfo.LabelsEntry
+	7,  // 5: snapws.v1.WorkspaceInfo.rules:type_name -> snapws.v1.PathRules
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -712,7 +1020,7 @@ func file_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

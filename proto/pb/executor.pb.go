@@ -115,8 +115,10 @@ func (x *WorkspaceRequest) GetWorkspace() string {
 }
 
 type GenerationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// As in CommitResponse.
+	Replayed      bool `protobuf:"varint,2,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *GenerationResponse) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *GenerationResponse) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
 }
 
 type SkippedPath struct {
@@ -210,59 +219,6 @@ func (x *SkippedPath) GetReason() string {
 	return ""
 }
 
-type PathChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// "added", "modified" or "deleted".
-	Kind          string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PathChange) Reset() {
-	*x = PathChange{}
-	mi := &file_executor_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PathChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PathChange) ProtoMessage() {}
-
-func (x *PathChange) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PathChange.ProtoReflect.Descriptor instead.
-func (*PathChange) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *PathChange) GetPath() []byte {
-	if x != nil {
-		return x.Path
-	}
-	return nil
-}
-
-func (x *PathChange) GetKind() string {
-	if x != nil {
-		return x.Kind
-	}
-	return ""
-}
-
 type CreateRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -275,7 +231,7 @@ type CreateRequest struct {
 
 func (x *CreateRequest) Reset() {
 	*x = CreateRequest{}
-	mi := &file_executor_proto_msgTypes[4]
+	mi := &file_executor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +243,7 @@ func (x *CreateRequest) String() string {
 func (*CreateRequest) ProtoMessage() {}
 
 func (x *CreateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[4]
+	mi := &file_executor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +256,7 @@ func (x *CreateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateRequest.ProtoReflect.Descriptor instead.
 func (*CreateRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{4}
+	return file_executor_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateRequest) GetWorkspace() string {
@@ -325,17 +281,21 @@ func (x *CreateRequest) GetRequestKey() string {
 }
 
 type CreateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Skipped       []*SkippedPath         `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in WorkspaceInfo. An executor of the previous release ignores ForkRequest.ttl_ns, and never sets this.
+	ExpiresNs  int64          `protobuf:"varint,15,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
+	Workspace  string         `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Generation uint64         `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Skipped    []*SkippedPath `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	// As in CommitResponse.
+	Replayed      bool `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateResponse) Reset() {
 	*x = CreateResponse{}
-	mi := &file_executor_proto_msgTypes[5]
+	mi := &file_executor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +307,7 @@ func (x *CreateResponse) String() string {
 func (*CreateResponse) ProtoMessage() {}
 
 func (x *CreateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[5]
+	mi := &file_executor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +320,14 @@ func (x *CreateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateResponse.ProtoReflect.Descriptor instead.
 func (*CreateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{5}
+	return file_executor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CreateResponse) GetExpiresNs() int64 {
+	if x != nil {
+		return x.ExpiresNs
+	}
+	return 0
 }
 
 func (x *CreateResponse) GetWorkspace() string {
@@ -384,6 +351,119 @@ func (x *CreateResponse) GetSkipped() []*SkippedPath {
 	return nil
 }
 
+func (x *CreateResponse) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
+type CompareSourceRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Workspace       string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	SourceDirectory []byte                 `protobuf:"bytes,2,opt,name=source_directory,json=sourceDirectory,proto3" json:"source_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CompareSourceRequest) Reset() {
+	*x = CompareSourceRequest{}
+	mi := &file_executor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareSourceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareSourceRequest) ProtoMessage() {}
+
+func (x *CompareSourceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareSourceRequest.ProtoReflect.Descriptor instead.
+func (*CompareSourceRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CompareSourceRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *CompareSourceRequest) GetSourceDirectory() []byte {
+	if x != nil {
+		return x.SourceDirectory
+	}
+	return nil
+}
+
+type CompareSourceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest generation if it has the directory's content, else 1 if that has it, else 0.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// If generation is 0, the first path that differs from the newest generation.
+	DifferentPath []byte `protobuf:"bytes,2,opt,name=different_path,json=differentPath,proto3" json:"different_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareSourceResponse) Reset() {
+	*x = CompareSourceResponse{}
+	mi := &file_executor_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareSourceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareSourceResponse) ProtoMessage() {}
+
+func (x *CompareSourceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareSourceResponse.ProtoReflect.Descriptor instead.
+func (*CompareSourceResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CompareSourceResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *CompareSourceResponse) GetDifferentPath() []byte {
+	if x != nil {
+		return x.DifferentPath
+	}
+	return nil
+}
+
 type Owner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -394,7 +474,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_executor_proto_msgTypes[6]
+	mi := &file_executor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +486,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[6]
+	mi := &file_executor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +499,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{6}
+	return file_executor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Owner) GetUid() uint32 {
@@ -445,16 +525,31 @@ type MountRequest struct {
 	ReadOnly   bool   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	Lazy       bool   `protobuf:"varint,5,opt,name=lazy,proto3" json:"lazy,omitempty"`
 	// Unset for the caller.
-	Owner         *Owner            `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RequestKey    string            `protobuf:"bytes,8,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner      *Owner            `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	Labels     map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RequestKey string            `protobuf:"bytes,8,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// The bytes that the run may write. 0 is the executor's default.
+	SizeLimit int64 `protobuf:"varint,9,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	// Where to create a socket that serves only this mount and its workspace.
+	MountSocket []byte `protobuf:"bytes,10,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
+	// The ID of a checkpoint to resume.
+	Checkpoint string `protobuf:"bytes,50,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Unless it is 0, the mount ends when it has not been renewed for this duration. Its changes first become a checkpoint, or are discarded.
+	TtlNs            int64 `protobuf:"varint,51,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	DiscardsOnExpiry bool  `protobuf:"varint,52,opt,name=discards_on_expiry,json=discardsOnExpiry,proto3" json:"discards_on_expiry,omitempty"`
+	// Return only when every byte is local.
+	Complete bool `protobuf:"varint,11,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The directory of the run's cgroup, which the executor may freeze for an instant.
+	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	// Mount without the cgroup if the executor cannot use it.
+	IsCgroupOptional bool `protobuf:"varint,41,opt,name=is_cgroup_optional,json=isCgroupOptional,proto3" json:"is_cgroup_optional,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MountRequest) Reset() {
 	*x = MountRequest{}
-	mi := &file_executor_proto_msgTypes[7]
+	mi := &file_executor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +561,7 @@ func (x *MountRequest) String() string {
 func (*MountRequest) ProtoMessage() {}
 
 func (x *MountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[7]
+	mi := &file_executor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +574,7 @@ func (x *MountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountRequest.ProtoReflect.Descriptor instead.
 func (*MountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{7}
+	return file_executor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MountRequest) GetWorkspace() string {
@@ -538,6 +633,62 @@ func (x *MountRequest) GetRequestKey() string {
 	return ""
 }
 
+func (x *MountRequest) GetSizeLimit() int64 {
+	if x != nil {
+		return x.SizeLimit
+	}
+	return 0
+}
+
+func (x *MountRequest) GetMountSocket() []byte {
+	if x != nil {
+		return x.MountSocket
+	}
+	return nil
+}
+
+func (x *MountRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *MountRequest) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
+func (x *MountRequest) GetDiscardsOnExpiry() bool {
+	if x != nil {
+		return x.DiscardsOnExpiry
+	}
+	return false
+}
+
+func (x *MountRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *MountRequest) GetCgroup() []byte {
+	if x != nil {
+		return x.Cgroup
+	}
+	return nil
+}
+
+func (x *MountRequest) GetIsCgroupOptional() bool {
+	if x != nil {
+		return x.IsCgroupOptional
+	}
+	return false
+}
+
 type MountInfo struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	MountId    string                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
@@ -546,18 +697,32 @@ type MountInfo struct {
 	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Labels     map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Backend    string                 `protobuf:"bytes,6,opt,name=backend,proto3" json:"backend,omitempty"`
+	// As in MountRequest. An executor of the previous release ignores both there, and never sets them.
+	Checkpoint string `protobuf:"bytes,50,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	TtlNs      int64  `protobuf:"varint,51,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
 	// The uncompressed bytes that the cache lacked when the mount began.
 	MissingBytes int64 `protobuf:"varint,7,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	// Why the mount needs attention. Empty if it is healthy.
-	Problem       string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
-	MountedNs     int64  `protobuf:"varint,9,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
+	Problem   string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
+	MountedNs int64  `protobuf:"varint,9,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
+	// As in CommitResponse.
+	Replayed    bool   `protobuf:"varint,10,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	MountSocket []byte `protobuf:"bytes,11,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
+	// Some content is not local yet. An executor of the previous release never sets it.
+	Incomplete bool `protobuf:"varint,12,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The bytes that the run may write, or 0 for no limit. An executor of the previous release ignores a requested limit, and never sets this.
+	SizeLimit int64 `protobuf:"varint,13,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	// An executor of the previous release ignores a requested cgroup, and never sets this.
+	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	// As in CommitResponse. Only the response of Mount has them.
+	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MountInfo) Reset() {
 	*x = MountInfo{}
-	mi := &file_executor_proto_msgTypes[8]
+	mi := &file_executor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +734,7 @@ func (x *MountInfo) String() string {
 func (*MountInfo) ProtoMessage() {}
 
 func (x *MountInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[8]
+	mi := &file_executor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +747,7 @@ func (x *MountInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountInfo.ProtoReflect.Descriptor instead.
 func (*MountInfo) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{8}
+	return file_executor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MountInfo) GetMountId() string {
@@ -627,6 +792,20 @@ func (x *MountInfo) GetBackend() string {
 	return ""
 }
 
+func (x *MountInfo) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *MountInfo) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
 func (x *MountInfo) GetMissingBytes() int64 {
 	if x != nil {
 		return x.MissingBytes
@@ -648,6 +827,48 @@ func (x *MountInfo) GetMountedNs() int64 {
 	return 0
 }
 
+func (x *MountInfo) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
+func (x *MountInfo) GetMountSocket() []byte {
+	if x != nil {
+		return x.MountSocket
+	}
+	return nil
+}
+
+func (x *MountInfo) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+func (x *MountInfo) GetSizeLimit() int64 {
+	if x != nil {
+		return x.SizeLimit
+	}
+	return 0
+}
+
+func (x *MountInfo) GetCgroup() []byte {
+	if x != nil {
+		return x.Cgroup
+	}
+	return nil
+}
+
+func (x *MountInfo) GetTimings() map[string]float64 {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
@@ -657,7 +878,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_executor_proto_msgTypes[9]
+	mi := &file_executor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +890,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[9]
+	mi := &file_executor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +903,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{9}
+	return file_executor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetStatusRequest) GetDirectory() []byte {
@@ -705,7 +926,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_executor_proto_msgTypes[10]
+	mi := &file_executor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +938,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[10]
+	mi := &file_executor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +951,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{10}
+	return file_executor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetStatusResponse) GetGeneration() uint64 {
@@ -775,14 +996,18 @@ type CommitRequest struct {
 	// Defaults to the caller's user name and the executor's name.
 	Author string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
 	// The caller will rerun after a conflict, so a refusal is not recorded under request_key.
-	Provisional   bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// The caller calls AcknowledgeFork if the response asks for it.
+	CanAcknowledge bool `protobuf:"varint,20,opt,name=can_acknowledge,json=canAcknowledge,proto3" json:"can_acknowledge,omitempty"`
+	// If set, only the changes at or below these paths are saved, with the directories and atomic groups that they need.
+	Paths         [][]byte `protobuf:"bytes,30,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_executor_proto_msgTypes[11]
+	mi := &file_executor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +1019,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[11]
+	mi := &file_executor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +1032,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{11}
+	return file_executor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitRequest) GetDirectory() []byte {
@@ -887,6 +1112,20 @@ func (x *CommitRequest) GetProvisional() bool {
 	return false
 }
 
+func (x *CommitRequest) GetCanAcknowledge() bool {
+	if x != nil {
+		return x.CanAcknowledge
+	}
+	return false
+}
+
+func (x *CommitRequest) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 type CommitResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Workspace  string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -895,14 +1134,18 @@ type CommitResponse struct {
 	Attempts   uint32                 `protobuf:"varint,4,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Skipped    []*SkippedPath         `protobuf:"bytes,5,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	// This is the result of an earlier request with the same request_key.
-	Replayed      bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// This is the result of a commit to a fork, and the request had can_acknowledge.
+	NeedsAcknowledgement bool `protobuf:"varint,20,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	// The milliseconds of this call, by phase.
+	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_executor_proto_msgTypes[12]
+	mi := &file_executor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1157,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[12]
+	mi := &file_executor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1170,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{12}
+	return file_executor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitResponse) GetWorkspace() string {
@@ -972,19 +1215,309 @@ func (x *CommitResponse) GetReplayed() bool {
 	return false
 }
 
-type RebaseRequest struct {
+func (x *CommitResponse) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
+}
+
+func (x *CommitResponse) GetTimings() map[string]float64 {
+	if x != nil {
+		return x.Timings
+	}
+	return nil
+}
+
+type AcknowledgeForkRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The response's workspace.
+	Fork          string `protobuf:"bytes,2,opt,name=fork,proto3" json:"fork,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeForkRequest) Reset() {
+	*x = AcknowledgeForkRequest{}
+	mi := &file_executor_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeForkRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeForkRequest) ProtoMessage() {}
+
+func (x *AcknowledgeForkRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeForkRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgeForkRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *AcknowledgeForkRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *AcknowledgeForkRequest) GetFork() string {
+	if x != nil {
+		return x.Fork
+	}
+	return ""
+}
+
+type AcknowledgeForkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Merge         MergeMode              `protobuf:"varint,2,opt,name=merge,proto3,enum=snapws.v1.MergeMode" json:"merge,omitempty"`
-	Ours          [][]byte               `protobuf:"bytes,3,rep,name=ours,proto3" json:"ours,omitempty"`
-	Theirs        [][]byte               `protobuf:"bytes,4,rep,name=theirs,proto3" json:"theirs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeForkResponse) Reset() {
+	*x = AcknowledgeForkResponse{}
+	mi := &file_executor_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeForkResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeForkResponse) ProtoMessage() {}
+
+func (x *AcknowledgeForkResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeForkResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgeForkResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{15}
+}
+
+type LookupCommitRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Workspace  string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	RequestKey string                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	// As in CommitRequest.
+	ToFork        string `protobuf:"bytes,3,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupCommitRequest) Reset() {
+	*x = LookupCommitRequest{}
+	mi := &file_executor_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupCommitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupCommitRequest) ProtoMessage() {}
+
+func (x *LookupCommitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupCommitRequest.ProtoReflect.Descriptor instead.
+func (*LookupCommitRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LookupCommitRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *LookupCommitRequest) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *LookupCommitRequest) GetToFork() string {
+	if x != nil {
+		return x.ToFork
+	}
+	return ""
+}
+
+type LookupCommitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are 0 if no commit has used the key.
+	Generation     uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	BaseGeneration uint64 `protobuf:"varint,2,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	// That commit had nothing to save, and made no generation.
+	IsUnchanged   bool `protobuf:"varint,3,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupCommitResponse) Reset() {
+	*x = LookupCommitResponse{}
+	mi := &file_executor_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupCommitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupCommitResponse) ProtoMessage() {}
+
+func (x *LookupCommitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupCommitResponse.ProtoReflect.Descriptor instead.
+func (*LookupCommitResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LookupCommitResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *LookupCommitResponse) GetBaseGeneration() uint64 {
+	if x != nil {
+		return x.BaseGeneration
+	}
+	return 0
+}
+
+func (x *LookupCommitResponse) GetIsUnchanged() bool {
+	if x != nil {
+		return x.IsUnchanged
+	}
+	return false
+}
+
+type UndeleteRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// Empty for the workspace of that name that was deleted last.
+	WorkspaceId []byte `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Empty to keep the name.
+	NewName       string `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteRequest) Reset() {
+	*x = UndeleteRequest{}
+	mi := &file_executor_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteRequest) ProtoMessage() {}
+
+func (x *UndeleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteRequest.ProtoReflect.Descriptor instead.
+func (*UndeleteRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *UndeleteRequest) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *UndeleteRequest) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *UndeleteRequest) GetNewName() string {
+	if x != nil {
+		return x.NewName
+	}
+	return ""
+}
+
+type RebaseRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Merge     MergeMode              `protobuf:"varint,2,opt,name=merge,proto3,enum=snapws.v1.MergeMode" json:"merge,omitempty"`
+	Ours      [][]byte               `protobuf:"bytes,3,rep,name=ours,proto3" json:"ours,omitempty"`
+	Theirs    [][]byte               `protobuf:"bytes,4,rep,name=theirs,proto3" json:"theirs,omitempty"`
+	// Rebase in place, while the mount is in use. The mount needs a cgroup.
+	Live          bool `protobuf:"varint,40,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebaseRequest) Reset() {
 	*x = RebaseRequest{}
-	mi := &file_executor_proto_msgTypes[13]
+	mi := &file_executor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1529,7 @@ func (x *RebaseRequest) String() string {
 func (*RebaseRequest) ProtoMessage() {}
 
 func (x *RebaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[13]
+	mi := &file_executor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1542,7 @@ func (x *RebaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebaseRequest.ProtoReflect.Descriptor instead.
 func (*RebaseRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{13}
+	return file_executor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RebaseRequest) GetDirectory() []byte {
@@ -1040,6 +1573,13 @@ func (x *RebaseRequest) GetTheirs() [][]byte {
 	return nil
 }
 
+func (x *RebaseRequest) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
 type RebaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1050,7 +1590,7 @@ type RebaseResponse struct {
 
 func (x *RebaseResponse) Reset() {
 	*x = RebaseResponse{}
-	mi := &file_executor_proto_msgTypes[14]
+	mi := &file_executor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1602,7 @@ func (x *RebaseResponse) String() string {
 func (*RebaseResponse) ProtoMessage() {}
 
 func (x *RebaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[14]
+	mi := &file_executor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1615,7 @@ func (x *RebaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebaseResponse.ProtoReflect.Descriptor instead.
 func (*RebaseResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{14}
+	return file_executor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RebaseResponse) GetGeneration() uint64 {
@@ -1093,16 +1633,18 @@ func (x *RebaseResponse) GetSkipped() []*SkippedPath {
 }
 
 type UnmountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Discard       bool                   `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Discard   bool                   `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
+	// Refuse a mount whose TTL has not passed, as busy.
+	UnlessRenewed bool `protobuf:"varint,3,opt,name=unless_renewed,json=unlessRenewed,proto3" json:"unless_renewed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnmountRequest) Reset() {
 	*x = UnmountRequest{}
-	mi := &file_executor_proto_msgTypes[15]
+	mi := &file_executor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1656,7 @@ func (x *UnmountRequest) String() string {
 func (*UnmountRequest) ProtoMessage() {}
 
 func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[15]
+	mi := &file_executor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1669,7 @@ func (x *UnmountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountRequest.ProtoReflect.Descriptor instead.
 func (*UnmountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{15}
+	return file_executor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnmountRequest) GetDirectory() []byte {
@@ -1144,6 +1686,13 @@ func (x *UnmountRequest) GetDiscard() bool {
 	return false
 }
 
+func (x *UnmountRequest) GetUnlessRenewed() bool {
+	if x != nil {
+		return x.UnlessRenewed
+	}
+	return false
+}
+
 type UnmountResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1152,7 +1701,7 @@ type UnmountResponse struct {
 
 func (x *UnmountResponse) Reset() {
 	*x = UnmountResponse{}
-	mi := &file_executor_proto_msgTypes[16]
+	mi := &file_executor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1713,7 @@ func (x *UnmountResponse) String() string {
 func (*UnmountResponse) ProtoMessage() {}
 
 func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[16]
+	mi := &file_executor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1726,422 @@ func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountResponse.ProtoReflect.Descriptor instead.
 func (*UnmountResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{16}
+	return file_executor_proto_rawDescGZIP(), []int{22}
+}
+
+type CancelMountRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The Snapws-Request-Id header of the call of Mount.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMountRequest) Reset() {
+	*x = CancelMountRequest{}
+	mi := &file_executor_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMountRequest) ProtoMessage() {}
+
+func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMountRequest.ProtoReflect.Descriptor instead.
+func (*CancelMountRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CancelMountRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *CancelMountRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type RenewRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// If set, it replaces the mount's TTL. 0 removes that.
+	TtlNs         *int64 `protobuf:"varint,2,opt,name=ttl_ns,json=ttlNs,proto3,oneof" json:"ttl_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRequest) Reset() {
+	*x = RenewRequest{}
+	mi := &file_executor_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRequest) ProtoMessage() {}
+
+func (x *RenewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
+func (*RenewRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RenewRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetTtlNs() int64 {
+	if x != nil && x.TtlNs != nil {
+		return *x.TtlNs
+	}
+	return 0
+}
+
+type CheckpointRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// 0 for the retention.
+	TtlNs         int64 `protobuf:"varint,2,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointRequest) Reset() {
+	*x = CheckpointRequest{}
+	mi := &file_executor_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointRequest) ProtoMessage() {}
+
+func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
+func (*CheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CheckpointRequest) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *CheckpointRequest) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
+type CheckpointResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint *CheckpointInfo        `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// What a workspace cannot hold either.
+	Skipped       []*SkippedPath `protobuf:"bytes,2,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointResponse) Reset() {
+	*x = CheckpointResponse{}
+	mi := &file_executor_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointResponse) ProtoMessage() {}
+
+func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
+func (*CheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CheckpointResponse) GetCheckpoint() *CheckpointInfo {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *CheckpointResponse) GetSkipped() []*SkippedPath {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+type CheckpointMountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CheckpointRequest.
+	TtlNs         int64 `protobuf:"varint,1,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointMountsRequest) Reset() {
+	*x = CheckpointMountsRequest{}
+	mi := &file_executor_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointMountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointMountsRequest) ProtoMessage() {}
+
+func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointMountsRequest.ProtoReflect.Descriptor instead.
+func (*CheckpointMountsRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CheckpointMountsRequest) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
+type MountCheckpoint struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Labels    map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Exactly one of the two is set.
+	Checkpoint    *CheckpointInfo `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Error         *Error          `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MountCheckpoint) Reset() {
+	*x = MountCheckpoint{}
+	mi := &file_executor_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MountCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MountCheckpoint) ProtoMessage() {}
+
+func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MountCheckpoint.ProtoReflect.Descriptor instead.
+func (*MountCheckpoint) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *MountCheckpoint) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *MountCheckpoint) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *MountCheckpoint) GetCheckpoint() *CheckpointInfo {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *MountCheckpoint) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type CheckpointMountsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mounts        []*MountCheckpoint     `protobuf:"bytes,1,rep,name=mounts,proto3" json:"mounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointMountsResponse) Reset() {
+	*x = CheckpointMountsResponse{}
+	mi := &file_executor_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointMountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointMountsResponse) ProtoMessage() {}
+
+func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointMountsResponse.ProtoReflect.Descriptor instead.
+func (*CheckpointMountsResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CheckpointMountsResponse) GetMounts() []*MountCheckpoint {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
+type DeleteCheckpointRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID in hexadecimal digits.
+	Checkpoint    string `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCheckpointRequest) Reset() {
+	*x = DeleteCheckpointRequest{}
+	mi := &file_executor_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCheckpointRequest) ProtoMessage() {}
+
+func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*DeleteCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DeleteCheckpointRequest) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
 }
 
 type ListMountsRequest struct {
@@ -1188,7 +2152,7 @@ type ListMountsRequest struct {
 
 func (x *ListMountsRequest) Reset() {
 	*x = ListMountsRequest{}
-	mi := &file_executor_proto_msgTypes[17]
+	mi := &file_executor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +2164,7 @@ func (x *ListMountsRequest) String() string {
 func (*ListMountsRequest) ProtoMessage() {}
 
 func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[17]
+	mi := &file_executor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +2177,7 @@ func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{17}
+	return file_executor_proto_rawDescGZIP(), []int{31}
 }
 
 type ListMountsResponse struct {
@@ -1225,7 +2189,7 @@ type ListMountsResponse struct {
 
 func (x *ListMountsResponse) Reset() {
 	*x = ListMountsResponse{}
-	mi := &file_executor_proto_msgTypes[18]
+	mi := &file_executor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +2201,7 @@ func (x *ListMountsResponse) String() string {
 func (*ListMountsResponse) ProtoMessage() {}
 
 func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[18]
+	mi := &file_executor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,12 +2214,101 @@ func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{18}
+	return file_executor_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListMountsResponse) GetMounts() []*MountInfo {
 	if x != nil {
 		return x.Mounts
+	}
+	return nil
+}
+
+type ListProtectedPathsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProtectedPathsRequest) Reset() {
+	*x = ListProtectedPathsRequest{}
+	mi := &file_executor_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProtectedPathsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProtectedPathsRequest) ProtoMessage() {}
+
+func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProtectedPathsRequest.ProtoReflect.Descriptor instead.
+func (*ListProtectedPathsRequest) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{33}
+}
+
+type ListProtectedPathsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The executor's own directories, and the mounts of all users.
+	Directories   [][]byte `protobuf:"bytes,1,rep,name=directories,proto3" json:"directories,omitempty"`
+	Sockets       [][]byte `protobuf:"bytes,2,rep,name=sockets,proto3" json:"sockets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProtectedPathsResponse) Reset() {
+	*x = ListProtectedPathsResponse{}
+	mi := &file_executor_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProtectedPathsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProtectedPathsResponse) ProtoMessage() {}
+
+func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProtectedPathsResponse.ProtoReflect.Descriptor instead.
+func (*ListProtectedPathsResponse) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ListProtectedPathsResponse) GetDirectories() [][]byte {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *ListProtectedPathsResponse) GetSockets() [][]byte {
+	if x != nil {
+		return x.Sockets
 	}
 	return nil
 }
@@ -1269,7 +2322,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +2334,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[19]
+	mi := &file_executor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +2347,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{19}
+	return file_executor_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetDrainingRequest) GetDraining() bool {
@@ -1314,7 +2367,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +2379,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[20]
+	mi := &file_executor_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +2392,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{20}
+	return file_executor_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetDrainingResponse) GetMountCount() uint32 {
@@ -1359,7 +2412,7 @@ type HoldReservationRequest struct {
 
 func (x *HoldReservationRequest) Reset() {
 	*x = HoldReservationRequest{}
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +2424,7 @@ func (x *HoldReservationRequest) String() string {
 func (*HoldReservationRequest) ProtoMessage() {}
 
 func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[21]
+	mi := &file_executor_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +2437,7 @@ func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationRequest.ProtoReflect.Descriptor instead.
 func (*HoldReservationRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{21}
+	return file_executor_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HoldReservationRequest) GetWorkspace() string {
@@ -1410,7 +2463,7 @@ type HoldReservationResponse struct {
 
 func (x *HoldReservationResponse) Reset() {
 	*x = HoldReservationResponse{}
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +2475,7 @@ func (x *HoldReservationResponse) String() string {
 func (*HoldReservationResponse) ProtoMessage() {}
 
 func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +2488,7 @@ func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationResponse.ProtoReflect.Descriptor instead.
 func (*HoldReservationResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{22}
+	return file_executor_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HoldReservationResponse) GetReservationId() []byte {
@@ -1454,7 +2507,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +2519,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +2532,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{23}
+	return file_executor_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -1500,7 +2553,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +2565,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +2578,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{24}
+	return file_executor_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Progress) GetPhase() string {
@@ -1560,7 +2613,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +2625,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +2638,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{25}
+	return file_executor_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiffRequest) GetWorkspace() string {
@@ -1618,7 +2671,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +2683,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +2696,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{26}
+	return file_executor_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiffResponse) GetChanges() []*PathChange {
@@ -1654,18 +2707,20 @@ func (x *DiffResponse) GetChanges() []*PathChange {
 }
 
 type ForkRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Workspace     string                 `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
-	RequestKey    string                 `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unless it is 0, the fork is deleted after this duration, or once its last mount has ended.
+	TtlNs         int64  `protobuf:"varint,15,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	Source        string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Workspace     string `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	RequestKey    string `protobuf:"bytes,4,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +2732,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +2745,14 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{27}
+	return file_executor_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *ForkRequest) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
 }
 
 func (x *ForkRequest) GetSource() string {
@@ -1732,7 +2794,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +2806,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +2819,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{28}
+	return file_executor_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RestoreRequest) GetWorkspace() string {
@@ -1793,7 +2855,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +2867,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2880,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{29}
+	return file_executor_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TagRequest) GetWorkspace() string {
@@ -1852,15 +2914,17 @@ func (x *TagRequest) GetDelete() bool {
 type ConfigureRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	// Unset to read the rules.
-	Rules         *PathRules `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Unset to keep the rules. Its max_bytes is ignored.
+	Rules *PathRules `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Unset to keep the limit.
+	MaxBytes      *int64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +2936,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +2949,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{30}
+	return file_executor_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConfigureRequest) GetWorkspace() string {
@@ -1902,17 +2966,26 @@ func (x *ConfigureRequest) GetRules() *PathRules {
 	return nil
 }
 
+func (x *ConfigureRequest) GetMaxBytes() int64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Workspace  string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Keeps the set-user-ID and set-group-ID bits of files.
+	PreserveSetuid bool `protobuf:"varint,3,opt,name=preserve_setuid,json=preserveSetuid,proto3" json:"preserve_setuid,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2997,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +3010,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{31}
+	return file_executor_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ExportRequest) GetWorkspace() string {
@@ -1954,6 +3027,13 @@ func (x *ExportRequest) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetPreserveSetuid() bool {
+	if x != nil {
+		return x.PreserveSetuid
+	}
+	return false
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of the tar stream.
@@ -1964,7 +3044,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +3056,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +3069,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{32}
+	return file_executor_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -2011,7 +3091,7 @@ type ExecutorLocation struct {
 
 func (x *ExecutorLocation) Reset() {
 	*x = ExecutorLocation{}
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +3103,7 @@ func (x *ExecutorLocation) String() string {
 func (*ExecutorLocation) ProtoMessage() {}
 
 func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +3116,7 @@ func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorLocation.ProtoReflect.Descriptor instead.
 func (*ExecutorLocation) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{33}
+	return file_executor_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExecutorLocation) GetName() string {
@@ -2076,7 +3156,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +3168,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +3181,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{34}
+	return file_executor_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LocateResponse) GetExecutors() []*ExecutorLocation {
@@ -2119,7 +3199,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +3211,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,41 +3224,49 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{35}
+	return file_executor_proto_rawDescGZIP(), []int{51}
 }
 
 var File_executor_proto protoreflect.FileDescriptor
 
 const file_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x0eexecutor.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\x1a\rstorage.proto\"0\n" +
+	"\x0eexecutor.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vfiles.proto\x1a\vpurge.proto\x1a\rstorage.proto\x1a\vusage.proto\x1a\vwatch.proto\"0\n" +
 	"\x10WorkspaceRequest\x12\x1c\n" +
-	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"4\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"P\n" +
 	"\x12GenerationResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"9\n" +
+	"generation\x12\x1a\n" +
+	"\breplayed\x18\x02 \x01(\bR\breplayed\"9\n" +
 	"\vSkippedPath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"4\n" +
-	"\n" +
-	"PathChange\x12\x12\n" +
-	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\tR\x04kind\"y\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"y\n" +
 	"\rCreateRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12)\n" +
 	"\x10source_directory\x18\x02 \x01(\fR\x0fsourceDirectory\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
-	"requestKey\"\x80\x01\n" +
-	"\x0eCreateResponse\x12\x1c\n" +
+	"requestKey\"\xbb\x01\n" +
+	"\x0eCreateResponse\x12\x1d\n" +
+	"\n" +
+	"expires_ns\x18\x0f \x01(\x03R\texpiresNs\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x120\n" +
-	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"+\n" +
+	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x1a\n" +
+	"\breplayed\x18\x04 \x01(\bR\breplayed\"_\n" +
+	"\x14CompareSourceRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12)\n" +
+	"\x10source_directory\x18\x02 \x01(\fR\x0fsourceDirectory\"^\n" +
+	"\x15CompareSourceResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12%\n" +
+	"\x0edifferent_path\x18\x02 \x01(\fR\rdifferentPath\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xdc\x02\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xe5\x04\n" +
 	"\fMountRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1e\n" +
@@ -2190,10 +3278,22 @@ const file_executor_proto_rawDesc = "" +
 	"\x05owner\x18\x06 \x01(\v2\x10.snapws.v1.OwnerR\x05owner\x12;\n" +
 	"\x06labels\x18\a \x03(\v2#.snapws.v1.MountRequest.LabelsEntryR\x06labels\x12\x1f\n" +
 	"\vrequest_key\x18\b \x01(\tR\n" +
-	"requestKey\x1a9\n" +
+	"requestKey\x12\x1d\n" +
+	"\n" +
+	"size_limit\x18\t \x01(\x03R\tsizeLimit\x12!\n" +
+	"\fmount_socket\x18\n" +
+	" \x01(\fR\vmountSocket\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x182 \x01(\tR\n" +
+	"checkpoint\x12\x15\n" +
+	"\x06ttl_ns\x183 \x01(\x03R\x05ttlNs\x12,\n" +
+	"\x12discards_on_expiry\x184 \x01(\bR\x10discardsOnExpiry\x12\x1a\n" +
+	"\bcomplete\x18\v \x01(\bR\bcomplete\x12\x16\n" +
+	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12,\n" +
+	"\x12is_cgroup_optional\x18) \x01(\bR\x10isCgroupOptional\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x05\n" +
 	"\tMountInfo\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\tR\amountId\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1c\n" +
@@ -2202,14 +3302,31 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x128\n" +
 	"\x06labels\x18\x05 \x03(\v2 .snapws.v1.MountInfo.LabelsEntryR\x06labels\x12\x18\n" +
-	"\abackend\x18\x06 \x01(\tR\abackend\x12#\n" +
+	"\abackend\x18\x06 \x01(\tR\abackend\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x182 \x01(\tR\n" +
+	"checkpoint\x12\x15\n" +
+	"\x06ttl_ns\x183 \x01(\x03R\x05ttlNs\x12#\n" +
 	"\rmissing_bytes\x18\a \x01(\x03R\fmissingBytes\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1d\n" +
 	"\n" +
-	"mounted_ns\x18\t \x01(\x03R\tmountedNs\x1a9\n" +
+	"mounted_ns\x18\t \x01(\x03R\tmountedNs\x12\x1a\n" +
+	"\breplayed\x18\n" +
+	" \x01(\bR\breplayed\x12!\n" +
+	"\fmount_socket\x18\v \x01(\fR\vmountSocket\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\f \x01(\bR\n" +
+	"incomplete\x12\x1d\n" +
+	"\n" +
+	"size_limit\x18\r \x01(\x03R\tsizeLimit\x12\x16\n" +
+	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12;\n" +
+	"\atimings\x18F \x03(\v2!.snapws.v1.MountInfo.TimingsEntryR\atimings\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"0\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fTimingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"0\n" +
 	"\x10GetStatusRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\xb0\x01\n" +
 	"\x11GetStatusResponse\x12\x1e\n" +
@@ -2218,7 +3335,7 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x88\x03\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xc7\x03\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -2232,7 +3349,9 @@ const file_executor_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\t \x01(\fR\rreservationId\x12\x16\n" +
 	"\x06author\x18\n" +
 	" \x01(\tR\x06author\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xd2\x01\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\x12'\n" +
+	"\x0fcan_acknowledge\x18\x14 \x01(\bR\x0ecanAcknowledge\x12\x14\n" +
+	"\x05paths\x18\x1e \x03(\fR\x05paths\"\x85\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -2241,24 +3360,88 @@ const file_executor_proto_rawDesc = "" +
 	"\achanged\x18\x03 \x01(\bR\achanged\x12\x1a\n" +
 	"\battempts\x18\x04 \x01(\rR\battempts\x120\n" +
 	"\askipped\x18\x05 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"\x85\x01\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\x123\n" +
+	"\x15needs_acknowledgement\x18\x14 \x01(\bR\x14needsAcknowledgement\x12@\n" +
+	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x1a:\n" +
+	"\fTimingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"J\n" +
+	"\x16AcknowledgeForkRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
+	"\x04fork\x18\x02 \x01(\tR\x04fork\"\x19\n" +
+	"\x17AcknowledgeForkResponse\"m\n" +
+	"\x13LookupCommitRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1f\n" +
+	"\vrequest_key\x18\x02 \x01(\tR\n" +
+	"requestKey\x12\x17\n" +
+	"\ato_fork\x18\x03 \x01(\tR\x06toFork\"\x82\x01\n" +
+	"\x14LookupCommitResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12'\n" +
+	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12!\n" +
+	"\fis_unchanged\x18\x03 \x01(\bR\visUnchanged\"m\n" +
+	"\x0fUndeleteRequest\x12\x1c\n" +
+	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12!\n" +
+	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x19\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\"\x99\x01\n" +
 	"\rRebaseRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12*\n" +
 	"\x05merge\x18\x02 \x01(\x0e2\x14.snapws.v1.MergeModeR\x05merge\x12\x12\n" +
 	"\x04ours\x18\x03 \x03(\fR\x04ours\x12\x16\n" +
-	"\x06theirs\x18\x04 \x03(\fR\x06theirs\"b\n" +
+	"\x06theirs\x18\x04 \x03(\fR\x06theirs\x12\x12\n" +
+	"\x04live\x18( \x01(\bR\x04live\"b\n" +
 	"\x0eRebaseResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x120\n" +
-	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"H\n" +
+	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"o\n" +
 	"\x0eUnmountRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
-	"\adiscard\x18\x02 \x01(\bR\adiscard\"\x11\n" +
-	"\x0fUnmountResponse\"\x13\n" +
+	"\adiscard\x18\x02 \x01(\bR\adiscard\x12%\n" +
+	"\x0eunless_renewed\x18\x03 \x01(\bR\runlessRenewed\"\x11\n" +
+	"\x0fUnmountResponse\"Q\n" +
+	"\x12CancelMountRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"S\n" +
+	"\fRenewRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x1a\n" +
+	"\x06ttl_ns\x18\x02 \x01(\x03H\x00R\x05ttlNs\x88\x01\x01B\t\n" +
+	"\a_ttl_ns\"H\n" +
+	"\x11CheckpointRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x15\n" +
+	"\x06ttl_ns\x18\x02 \x01(\x03R\x05ttlNs\"\x81\x01\n" +
+	"\x12CheckpointResponse\x129\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +
+	"checkpoint\x120\n" +
+	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"0\n" +
+	"\x17CheckpointMountsRequest\x12\x15\n" +
+	"\x06ttl_ns\x18\x01 \x01(\x03R\x05ttlNs\"\x8d\x02\n" +
+	"\x0fMountCheckpoint\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12>\n" +
+	"\x06labels\x18\x02 \x03(\v2&.snapws.v1.MountCheckpoint.LabelsEntryR\x06labels\x129\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +
+	"checkpoint\x12&\n" +
+	"\x05error\x18\x04 \x01(\v2\x10.snapws.v1.ErrorR\x05error\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
+	"\x18CheckpointMountsResponse\x122\n" +
+	"\x06mounts\x18\x01 \x03(\v2\x1a.snapws.v1.MountCheckpointR\x06mounts\"9\n" +
+	"\x17DeleteCheckpointRequest\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\tR\n" +
+	"checkpoint\"\x13\n" +
 	"\x11ListMountsRequest\"B\n" +
 	"\x12ListMountsResponse\x12,\n" +
-	"\x06mounts\x18\x01 \x03(\v2\x14.snapws.v1.MountInfoR\x06mounts\"0\n" +
+	"\x06mounts\x18\x01 \x03(\v2\x14.snapws.v1.MountInfoR\x06mounts\"\x1b\n" +
+	"\x19ListProtectedPathsRequest\"X\n" +
+	"\x1aListProtectedPathsResponse\x12 \n" +
+	"\vdirectories\x18\x01 \x03(\fR\vdirectories\x12\x18\n" +
+	"\asockets\x18\x02 \x03(\fR\asockets\"0\n" +
 	"\x12SetDrainingRequest\x12\x1a\n" +
 	"\bdraining\x18\x01 \x01(\bR\bdraining\"6\n" +
 	"\x13SetDrainingResponse\x12\x1f\n" +
@@ -2283,8 +3466,9 @@ const file_executor_proto_rawDesc = "" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
 	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"?\n" +
 	"\fDiffResponse\x12/\n" +
-	"\achanges\x18\x01 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\"\x84\x01\n" +
-	"\vForkRequest\x12\x16\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\"\x9b\x01\n" +
+	"\vForkRequest\x12\x15\n" +
+	"\x06ttl_ns\x18\x0f \x01(\x03R\x05ttlNs\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -2306,15 +3490,19 @@ const file_executor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\\\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\"\x8c\x01\n" +
 	"\x10ConfigureRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12*\n" +
-	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"M\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12 \n" +
+	"\tmax_bytes\x18\x03 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_bytes\"v\n" +
 	"\rExportRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"$\n" +
+	"generation\x12'\n" +
+	"\x0fpreserve_setuid\x18\x03 \x01(\bR\x0epreserveSetuid\"$\n" +
 	"\x0eExportResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"v\n" +
 	"\x10ExecutorLocation\x12\x12\n" +
@@ -2330,27 +3518,47 @@ const file_executor_proto_rawDesc = "" +
 	"\tMergeMode\x12\x13\n" +
 	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
 	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x022\xf3\x0e\n" +
+	"\x10MERGE_MODE_UNION\x10\x022\x91\x1a\n" +
 	"\x0fExecutorService\x12=\n" +
-	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x126\n" +
+	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x12R\n" +
+	"\rCompareSource\x12\x1f.snapws.v1.CompareSourceRequest\x1a .snapws.v1.CompareSourceResponse\x126\n" +
 	"\x05Mount\x12\x17.snapws.v1.MountRequest\x1a\x14.snapws.v1.MountInfo\x12F\n" +
 	"\tGetStatus\x12\x1b.snapws.v1.GetStatusRequest\x1a\x1c.snapws.v1.GetStatusResponse\x12=\n" +
-	"\x06Commit\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12=\n" +
+	"\x06Commit\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12B\n" +
+	"\vCommitPaths\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12X\n" +
+	"\x0fAcknowledgeFork\x12!.snapws.v1.AcknowledgeForkRequest\x1a\".snapws.v1.AcknowledgeForkResponse\x12O\n" +
+	"\fLookupCommit\x12\x1e.snapws.v1.LookupCommitRequest\x1a\x1f.snapws.v1.LookupCommitResponse\x12=\n" +
 	"\x06Rebase\x12\x18.snapws.v1.RebaseRequest\x1a\x19.snapws.v1.RebaseResponse\x12@\n" +
-	"\aUnmount\x12\x19.snapws.v1.UnmountRequest\x1a\x1a.snapws.v1.UnmountResponse\x12I\n" +
+	"\aUnmount\x12\x19.snapws.v1.UnmountRequest\x1a\x1a.snapws.v1.UnmountResponse\x12H\n" +
+	"\vCancelMount\x12\x1d.snapws.v1.CancelMountRequest\x1a\x1a.snapws.v1.UnmountResponse\x126\n" +
+	"\x05Renew\x12\x17.snapws.v1.RenewRequest\x1a\x14.snapws.v1.MountInfo\x12I\n" +
 	"\n" +
-	"ListMounts\x12\x1c.snapws.v1.ListMountsRequest\x1a\x1d.snapws.v1.ListMountsResponse\x12L\n" +
+	"Checkpoint\x12\x1c.snapws.v1.CheckpointRequest\x1a\x1d.snapws.v1.CheckpointResponse\x12[\n" +
+	"\x10CheckpointMounts\x12\".snapws.v1.CheckpointMountsRequest\x1a#.snapws.v1.CheckpointMountsResponse\x12X\n" +
+	"\x0fListCheckpoints\x12!.snapws.v1.ListCheckpointsRequest\x1a\".snapws.v1.ListCheckpointsResponse\x12Q\n" +
+	"\x10DeleteCheckpoint\x12\".snapws.v1.DeleteCheckpointRequest\x1a\x19.snapws.v1.CheckpointInfo\x12I\n" +
+	"\n" +
+	"ListMounts\x12\x1c.snapws.v1.ListMountsRequest\x1a\x1d.snapws.v1.ListMountsResponse\x12a\n" +
+	"\x12ListProtectedPaths\x12$.snapws.v1.ListProtectedPathsRequest\x1a%.snapws.v1.ListProtectedPathsResponse\x12L\n" +
 	"\vSetDraining\x12\x1d.snapws.v1.SetDrainingRequest\x1a\x1e.snapws.v1.SetDrainingResponse\x12Z\n" +
 	"\x0fHoldReservation\x12!.snapws.v1.HoldReservationRequest\x1a\".snapws.v1.HoldReservationResponse0\x01\x12A\n" +
 	"\vGetProgress\x12\x1d.snapws.v1.GetProgressRequest\x1a\x13.snapws.v1.Progress\x12U\n" +
 	"\x0eListWorkspaces\x12 .snapws.v1.ListWorkspacesRequest\x1a!.snapws.v1.ListWorkspacesResponse\x12@\n" +
 	"\aReadLog\x12\x19.snapws.v1.ReadLogRequest\x1a\x1a.snapws.v1.ReadLogResponse\x127\n" +
-	"\x04Diff\x12\x16.snapws.v1.DiffRequest\x1a\x17.snapws.v1.DiffResponse\x129\n" +
+	"\x04Diff\x12\x16.snapws.v1.DiffRequest\x1a\x17.snapws.v1.DiffResponse\x12@\n" +
+	"\x05Watch\x12\x17.snapws.v1.WatchRequest\x1a\x1c.snapws.v1.GenerationChanges0\x01\x12C\n" +
+	"\tReadPatch\x12\x16.snapws.v1.DiffRequest\x1a\x1c.snapws.v1.ReadPatchResponse0\x01\x12H\n" +
+	"\tListFiles\x12\x1b.snapws.v1.ListFilesRequest\x1a\x1c.snapws.v1.ListFilesResponse0\x01\x12E\n" +
+	"\bReadFile\x12\x1a.snapws.v1.ReadFileRequest\x1a\x1b.snapws.v1.ReadFileResponse0\x01\x12<\n" +
+	"\x03Put\x12\x18.snapws.v1.UploadRequest\x1a\x19.snapws.v1.CommitResponse(\x01\x12F\n" +
+	"\rCreateFromTar\x12\x18.snapws.v1.UploadRequest\x1a\x19.snapws.v1.CreateResponse(\x01\x129\n" +
 	"\x04Fork\x12\x16.snapws.v1.ForkRequest\x1a\x19.snapws.v1.CreateResponse\x12C\n" +
 	"\aRestore\x12\x19.snapws.v1.RestoreRequest\x1a\x1d.snapws.v1.GenerationResponse\x12;\n" +
 	"\x03Tag\x12\x15.snapws.v1.TagRequest\x1a\x1d.snapws.v1.GenerationResponse\x12?\n" +
-	"\x06Delete\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x18.snapws.v1.WorkspaceInfo\x12A\n" +
-	"\bUndelete\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x18.snapws.v1.WorkspaceInfo\x12>\n" +
+	"\x06Delete\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x18.snapws.v1.WorkspaceInfo\x12@\n" +
+	"\bUndelete\x12\x1a.snapws.v1.UndeleteRequest\x1a\x18.snapws.v1.WorkspaceInfo\x12:\n" +
+	"\x05Purge\x12\x17.snapws.v1.PurgeRequest\x1a\x18.snapws.v1.PurgeResponse\x12F\n" +
+	"\tListUsage\x12\x1b.snapws.v1.ListUsageRequest\x1a\x1c.snapws.v1.ListUsageResponse\x12>\n" +
 	"\tConfigure\x12\x1b.snapws.v1.ConfigureRequest\x1a\x14.snapws.v1.PathRules\x12?\n" +
 	"\x06Export\x12\x18.snapws.v1.ExportRequest\x1a\x19.snapws.v1.ExportResponse0\x01\x12F\n" +
 	"\bPrefetch\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x1d.snapws.v1.GenerationResponse\x12@\n" +
@@ -2374,137 +3582,219 @@ func file_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_executor_proto_goTypes = []any{
 	(MergeMode)(0),                     // 0: snapws.v1.MergeMode
 	(*WorkspaceRequest)(nil),           // 1: snapws.v1.WorkspaceRequest
 	(*GenerationResponse)(nil),         // 2: snapws.v1.GenerationResponse
 	(*SkippedPath)(nil),                // 3: snapws.v1.SkippedPath
-	(*PathChange)(nil),                 // 4: snapws.v1.PathChange
-	(*CreateRequest)(nil),              // 5: snapws.v1.CreateRequest
-	(*CreateResponse)(nil),             // 6: snapws.v1.CreateResponse
-	(*Owner)(nil),                      // 7: snapws.v1.Owner
-	(*MountRequest)(nil),               // 8: snapws.v1.MountRequest
-	(*MountInfo)(nil),                  // 9: snapws.v1.MountInfo
-	(*GetStatusRequest)(nil),           // 10: snapws.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 11: snapws.v1.GetStatusResponse
-	(*CommitRequest)(nil),              // 12: snapws.v1.CommitRequest
-	(*CommitResponse)(nil),             // 13: snapws.v1.CommitResponse
-	(*RebaseRequest)(nil),              // 14: snapws.v1.RebaseRequest
-	(*RebaseResponse)(nil),             // 15: snapws.v1.RebaseResponse
-	(*UnmountRequest)(nil),             // 16: snapws.v1.UnmountRequest
-	(*UnmountResponse)(nil),            // 17: snapws.v1.UnmountResponse
-	(*ListMountsRequest)(nil),          // 18: snapws.v1.ListMountsRequest
-	(*ListMountsResponse)(nil),         // 19: snapws.v1.ListMountsResponse
-	(*SetDrainingRequest)(nil),         // 20: snapws.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),        // 21: snapws.v1.SetDrainingResponse
-	(*HoldReservationRequest)(nil),     // 22: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil),    // 23: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),         // 24: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                   // 25: snapws.v1.Progress
-	(*DiffRequest)(nil),                // 26: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),               // 27: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),                // 28: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),             // 29: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),                 // 30: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),           // 31: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),              // 32: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),             // 33: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),           // 34: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),             // 35: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil),    // 36: snapws.v1.GetClusterStatusRequest
-	nil,                                // 37: snapws.v1.MountRequest.LabelsEntry
-	nil,                                // 38: snapws.v1.MountInfo.LabelsEntry
-	(*PathRules)(nil),                  // 39: snapws.v1.PathRules
-	(*ListWorkspacesRequest)(nil),      // 40: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),             // 41: snapws.v1.ReadLogRequest
-	(*CollectRequest)(nil),             // 42: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 43: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 44: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 45: snapws.v1.ListContendedPathsRequest
-	(*ListWorkspacesResponse)(nil),     // 46: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 47: snapws.v1.ReadLogResponse
-	(*WorkspaceInfo)(nil),              // 48: snapws.v1.WorkspaceInfo
-	(*CollectResponse)(nil),            // 49: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 50: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 51: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 52: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 53: snapws.v1.ListContendedPathsResponse
+	(*CreateRequest)(nil),              // 4: snapws.v1.CreateRequest
+	(*CreateResponse)(nil),             // 5: snapws.v1.CreateResponse
+	(*CompareSourceRequest)(nil),       // 6: snapws.v1.CompareSourceRequest
+	(*CompareSourceResponse)(nil),      // 7: snapws.v1.CompareSourceResponse
+	(*Owner)(nil),                      // 8: snapws.v1.Owner
+	(*MountRequest)(nil),               // 9: snapws.v1.MountRequest
+	(*MountInfo)(nil),                  // 10: snapws.v1.MountInfo
+	(*GetStatusRequest)(nil),           // 11: snapws.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 12: snapws.v1.GetStatusResponse
+	(*CommitRequest)(nil),              // 13: snapws.v1.CommitRequest
+	(*CommitResponse)(nil),             // 14: snapws.v1.CommitResponse
+	(*AcknowledgeForkRequest)(nil),     // 15: snapws.v1.AcknowledgeForkRequest
+	(*AcknowledgeForkResponse)(nil),    // 16: snapws.v1.AcknowledgeForkResponse
+	(*LookupCommitRequest)(nil),        // 17: snapws.v1.LookupCommitRequest
+	(*LookupCommitResponse)(nil),       // 18: snapws.v1.LookupCommitResponse
+	(*UndeleteRequest)(nil),            // 19: snapws.v1.UndeleteRequest
+	(*RebaseRequest)(nil),              // 20: snapws.v1.RebaseRequest
+	(*RebaseResponse)(nil),             // 21: snapws.v1.RebaseResponse
+	(*UnmountRequest)(nil),             // 22: snapws.v1.UnmountRequest
+	(*UnmountResponse)(nil),            // 23: snapws.v1.UnmountResponse
+	(*CancelMountRequest)(nil),         // 24: snapws.v1.CancelMountRequest
+	(*RenewRequest)(nil),               // 25: snapws.v1.RenewRequest
+	(*CheckpointRequest)(nil),          // 26: snapws.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),         // 27: snapws.v1.CheckpointResponse
+	(*CheckpointMountsRequest)(nil),    // 28: snapws.v1.CheckpointMountsRequest
+	(*MountCheckpoint)(nil),            // 29: snapws.v1.MountCheckpoint
+	(*CheckpointMountsResponse)(nil),   // 30: snapws.v1.CheckpointMountsResponse
+	(*DeleteCheckpointRequest)(nil),    // 31: snapws.v1.DeleteCheckpointRequest
+	(*ListMountsRequest)(nil),          // 32: snapws.v1.ListMountsRequest
+	(*ListMountsResponse)(nil),         // 33: snapws.v1.ListMountsResponse
+	(*ListProtectedPathsRequest)(nil),  // 34: snapws.v1.ListProtectedPathsRequest
+	(*ListProtectedPathsResponse)(nil), // 35: snapws.v1.ListProtectedPathsResponse
+	(*SetDrainingRequest)(nil),         // 36: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),        // 37: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),     // 38: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil),    // 39: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),         // 40: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 41: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 42: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 43: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 44: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 45: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 46: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 47: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 48: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 49: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 50: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 51: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 52: snapws.v1.GetClusterStatusRequest
+	nil,                                // 53: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 54: snapws.v1.MountInfo.LabelsEntry
+	nil,                                // 55: snapws.v1.MountInfo.TimingsEntry
+	nil,                                // 56: snapws.v1.CommitResponse.TimingsEntry
+	nil,                                // 57: snapws.v1.MountCheckpoint.LabelsEntry
+	(*PathChange)(nil),                 // 58: snapws.v1.PathChange
+	(*CheckpointInfo)(nil),             // 59: snapws.v1.CheckpointInfo
+	(*Error)(nil),                      // 60: snapws.v1.Error
+	(*PathRules)(nil),                  // 61: snapws.v1.PathRules
+	(*ListCheckpointsRequest)(nil),     // 62: snapws.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 63: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 64: snapws.v1.ReadLogRequest
+	(*WatchRequest)(nil),               // 65: snapws.v1.WatchRequest
+	(*ListFilesRequest)(nil),           // 66: snapws.v1.ListFilesRequest
+	(*ReadFileRequest)(nil),            // 67: snapws.v1.ReadFileRequest
+	(*UploadRequest)(nil),              // 68: snapws.v1.UploadRequest
+	(*PurgeRequest)(nil),               // 69: snapws.v1.PurgeRequest
+	(*ListUsageRequest)(nil),           // 70: snapws.v1.ListUsageRequest
+	(*CollectRequest)(nil),             // 71: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 72: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 73: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 74: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 75: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 76: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 77: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 78: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 79: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 80: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 81: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 82: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 83: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 84: snapws.v1.ListUsageResponse
+	(*CollectResponse)(nil),            // 85: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 86: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 87: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 88: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 89: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
-	7,  // 1: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	37, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
-	38, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	4,  // 4: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
-	3,  // 5: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
-	0,  // 6: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
-	3,  // 7: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	0,  // 8: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
-	3,  // 9: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
-	9,  // 10: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	4,  // 11: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	39, // 12: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	34, // 13: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
-	5,  // 14: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
-	8,  // 15: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
-	10, // 16: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
-	12, // 17: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
-	14, // 18: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
-	16, // 19: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
-	18, // 20: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	20, // 21: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
-	22, // 22: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	24, // 23: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	40, // 24: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	41, // 25: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	26, // 26: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	28, // 27: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	29, // 28: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	30, // 29: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	1,  // 30: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 31: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.WorkspaceRequest
-	31, // 32: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	32, // 33: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	1,  // 34: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 35: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	42, // 36: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	43, // 37: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	36, // 38: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	44, // 39: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	45, // 40: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	6,  // 41: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	9,  // 42: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	11, // 43: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	13, // 44: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	15, // 45: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	17, // 46: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	19, // 47: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	21, // 48: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	23, // 49: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	25, // 50: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	46, // 51: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	47, // 52: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	27, // 53: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	6,  // 54: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 55: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 56: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	48, // 57: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	48, // 58: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	39, // 59: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	33, // 60: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 61: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	35, // 62: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	49, // 63: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	50, // 64: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	51, // 65: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	52, // 66: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	53, // 67: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	41, // [41:68] is the sub-list for method output_type
-	14, // [14:41] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 1: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
+	53, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	54, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	55, // 4: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	58, // 5: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	3,  // 6: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
+	0,  // 7: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
+	3,  // 8: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
+	56, // 9: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	0,  // 10: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
+	3,  // 11: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
+	59, // 12: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	3,  // 13: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
+	57, // 14: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	59, // 15: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	60, // 16: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	29, // 17: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
+	10, // 18: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
+	58, // 19: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	61, // 20: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	50, // 21: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	4,  // 22: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
+	6,  // 23: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
+	9,  // 24: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
+	11, // 25: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
+	13, // 26: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
+	13, // 27: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
+	15, // 28: snapws.v1.ExecutorService.AcknowledgeFork:input_type -> snapws.v1.AcknowledgeForkRequest
+	17, // 29: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
+	20, // 30: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
+	22, // 31: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
+	24, // 32: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
+	25, // 33: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
+	26, // 34: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
+	28, // 35: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
+	62, // 36: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	31, // 37: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
+	32, // 38: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
+	34, // 39: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
+	36, // 40: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	38, // 41: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	40, // 42: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	63, // 43: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	64, // 44: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	42, // 45: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	65, // 46: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	42, // 47: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	66, // 48: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	67, // 49: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	68, // 50: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	68, // 51: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	44, // 52: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	45, // 53: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	46, // 54: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	1,  // 55: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	19, // 56: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	69, // 57: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	70, // 58: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	47, // 59: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	48, // 60: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	1,  // 61: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	1,  // 62: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	71, // 63: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	72, // 64: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	52, // 65: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	73, // 66: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	74, // 67: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	5,  // 68: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	7,  // 69: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	10, // 70: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	12, // 71: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	14, // 72: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	14, // 73: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	16, // 74: snapws.v1.ExecutorService.AcknowledgeFork:output_type -> snapws.v1.AcknowledgeForkResponse
+	18, // 75: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	21, // 76: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	23, // 77: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	23, // 78: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	10, // 79: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	27, // 80: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	30, // 81: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	75, // 82: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	59, // 83: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	33, // 84: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	35, // 85: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	37, // 86: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	39, // 87: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	41, // 88: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	76, // 89: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	77, // 90: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	43, // 91: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	78, // 92: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	79, // 93: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	80, // 94: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	81, // 95: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	14, // 96: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	5,  // 97: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	5,  // 98: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	2,  // 99: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	2,  // 100: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	82, // 101: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	82, // 102: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	83, // 103: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	84, // 104: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	61, // 105: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	49, // 106: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	2,  // 107: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	51, // 108: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	85, // 109: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	86, // 110: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	87, // 111: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	88, // 112: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	89, // 113: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	68, // [68:114] is the sub-list for method output_type
+	22, // [22:68] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_executor_proto_init() }
@@ -2512,16 +3802,23 @@ func file_executor_proto_init() {
 	if File_executor_proto != nil {
 		return
 	}
+	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_common_proto_init()
+	file_files_proto_init()
+	file_purge_proto_init()
 	file_storage_proto_init()
+	file_usage_proto_init()
+	file_watch_proto_init()
+	file_executor_proto_msgTypes[24].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

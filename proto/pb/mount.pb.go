@@ -33,8 +33,9 @@ type LocalMount struct {
 	Generation uint64         `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Digest     []byte         `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The log index of the pin.
-	Index         uint64            `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	ReadOnly      bool              `protobuf:"varint,8,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	Index    uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	ReadOnly bool   `protobuf:"varint,8,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The previous release made the mount on its FUSE layer, and recovery has not replaced that yet.
 	Lazy          bool              `protobuf:"varint,9,opt,name=lazy,proto3" json:"lazy,omitempty"`
 	Owner         *Owner            `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	Creator       *Owner            `protobuf:"bytes,11,opt,name=creator,proto3" json:"creator,omitempty"`
@@ -43,6 +44,31 @@ type LocalMount struct {
 	Backend       string            `protobuf:"bytes,14,opt,name=backend,proto3" json:"backend,omitempty"`
 	CreatorGroups []uint32          `protobuf:"varint,15,rep,packed,name=creator_groups,json=creatorGroups,proto3" json:"creator_groups,omitempty"`
 	MountedNs     int64             `protobuf:"varint,16,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
+	SizeLimit     int64             `protobuf:"varint,17,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	MountSocket   []byte            `protobuf:"bytes,18,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
+	// Empty if storage had none for the generation.
+	KeyedDigest []byte `protobuf:"bytes,19,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
+	DigestKey   []byte `protobuf:"bytes,20,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
+	// For a mount with a request_key: its request, with the directory and the owner resolved.
+	Request *MountRequest `protobuf:"bytes,21,opt,name=request,proto3" json:"request,omitempty"`
+	// The mount, and each rebase of it, need not wait for its content.
+	OnDemand bool `protobuf:"varint,30,opt,name=on_demand,json=onDemand,proto3" json:"on_demand,omitempty"`
+	// The segments and device servers through which the mount reads. A failure of one keeps it from committing.
+	ReadDependencies [][]byte `protobuf:"bytes,31,rep,name=read_dependencies,json=readDependencies,proto3" json:"read_dependencies,omitempty"`
+	// A read had failed before the rebase that made this record.
+	HasReadFailed bool `protobuf:"varint,32,opt,name=has_read_failed,json=hasReadFailed,proto3" json:"has_read_failed,omitempty"`
+	// As in MountRequest. A renewal can replace the record with one that has another TTL.
+	Checkpoint       string `protobuf:"bytes,50,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	TtlNs            int64  `protobuf:"varint,51,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
+	DiscardsOnExpiry bool   `protobuf:"varint,52,opt,name=discards_on_expiry,json=discardsOnExpiry,proto3" json:"discards_on_expiry,omitempty"`
+	// The mount has not received all of its checkpoint yet, so recovery discards it.
+	IsResuming bool `protobuf:"varint,53,opt,name=is_resuming,json=isResuming,proto3" json:"is_resuming,omitempty"`
+	// CheckpointDescription.base_damage, until a rebase.
+	InheritedDamage string `protobuf:"bytes,54,opt,name=inherited_damage,json=inheritedDamage,proto3" json:"inherited_damage,omitempty"`
+	// The Snapws-Request-Id header of the call that made the mount.
+	CallId string `protobuf:"bytes,55,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// The directory of the run's cgroup, or empty.
+	Cgroup        []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +215,111 @@ func (x *LocalMount) GetMountedNs() int64 {
 	return 0
 }
 
+func (x *LocalMount) GetSizeLimit() int64 {
+	if x != nil {
+		return x.SizeLimit
+	}
+	return 0
+}
+
+func (x *LocalMount) GetMountSocket() []byte {
+	if x != nil {
+		return x.MountSocket
+	}
+	return nil
+}
+
+func (x *LocalMount) GetKeyedDigest() []byte {
+	if x != nil {
+		return x.KeyedDigest
+	}
+	return nil
+}
+
+func (x *LocalMount) GetDigestKey() []byte {
+	if x != nil {
+		return x.DigestKey
+	}
+	return nil
+}
+
+func (x *LocalMount) GetRequest() *MountRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *LocalMount) GetOnDemand() bool {
+	if x != nil {
+		return x.OnDemand
+	}
+	return false
+}
+
+func (x *LocalMount) GetReadDependencies() [][]byte {
+	if x != nil {
+		return x.ReadDependencies
+	}
+	return nil
+}
+
+func (x *LocalMount) GetHasReadFailed() bool {
+	if x != nil {
+		return x.HasReadFailed
+	}
+	return false
+}
+
+func (x *LocalMount) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *LocalMount) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
+}
+
+func (x *LocalMount) GetDiscardsOnExpiry() bool {
+	if x != nil {
+		return x.DiscardsOnExpiry
+	}
+	return false
+}
+
+func (x *LocalMount) GetIsResuming() bool {
+	if x != nil {
+		return x.IsResuming
+	}
+	return false
+}
+
+func (x *LocalMount) GetInheritedDamage() string {
+	if x != nil {
+		return x.InheritedDamage
+	}
+	return ""
+}
+
+func (x *LocalMount) GetCallId() string {
+	if x != nil {
+		return x.CallId
+	}
+	return ""
+}
+
+func (x *LocalMount) GetCgroup() []byte {
+	if x != nil {
+		return x.Cgroup
+	}
+	return nil
+}
+
 // The content of a path when the mount last saved it.
 type SavedPath struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -198,7 +329,17 @@ type SavedPath struct {
 	// Storage has other content than entry, because a merge changed or skipped the path.
 	Diverged bool `protobuf:"varint,3,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The bytes of a merged file, which storage never received. The next merge uses them as the common ancestor.
-	Content       []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	Content []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
+	// Only the modification time is saved, so the path's base does not advance.
+	IsTimeOnly bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
+	// The role with which a pending commit sends the path.
+	Role ChangeRole `protobuf:"varint,11,opt,name=role,proto3,enum=snapws.v1.ChangeRole" json:"role,omitempty"`
+	// A rebase gave the file this modification time, which storage lacks and which is not a change.
+	HasLocalTime bool `protobuf:"varint,12,opt,name=has_local_time,json=hasLocalTime,proto3" json:"has_local_time,omitempty"`
+	// Identifies the mount's directory that had this path, so that a later one can be told from it. 0 stands for the base's.
+	DirectoryId uint64 `protobuf:"fixed64,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// A checkpoint has copied the path's uncommitted change: see CheckpointedChange.
+	ChangeSetId   []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +402,41 @@ func (x *SavedPath) GetContent() []byte {
 	return nil
 }
 
+func (x *SavedPath) GetIsTimeOnly() bool {
+	if x != nil {
+		return x.IsTimeOnly
+	}
+	return false
+}
+
+func (x *SavedPath) GetRole() ChangeRole {
+	if x != nil {
+		return x.Role
+	}
+	return ChangeRole_CHANGE_ROLE_UNSPECIFIED
+}
+
+func (x *SavedPath) GetHasLocalTime() bool {
+	if x != nil {
+		return x.HasLocalTime
+	}
+	return false
+}
+
+func (x *SavedPath) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *SavedPath) GetChangeSetId() []byte {
+	if x != nil {
+		return x.ChangeSetId
+	}
+	return nil
+}
+
 // A commit that may have been sent, and whose result is not known.
 type PendingCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +446,9 @@ type PendingCommit struct {
 	// The response after acceptance, without its generation.
 	Response *CommitResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
 	// The number of pages of saved paths that precede saved_paths. Each is stored as a PendingCommit with no other field.
-	PageCount     uint32 `protobuf:"varint,4,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	PageCount uint32 `protobuf:"varint,4,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	// The commit saves modification times and no content.
+	IsTimeOnly    bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,19 +511,177 @@ func (x *PendingCommit) GetPageCount() uint32 {
 	return 0
 }
 
+func (x *PendingCommit) GetIsTimeOnly() bool {
+	if x != nil {
+		return x.IsTimeOnly
+	}
+	return false
+}
+
+// What a checkpoint holds about its mount, beside chunks. Executors of later releases read it.
+type CheckpointDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What turns the mount's generation into the tree that it showed.
+	Changes []*Entry   `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Rules   *PathRules `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Without a pending commit.
+	State         *CommitState         `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	SavedPaths    []*SavedPath         `protobuf:"bytes,4,rep,name=saved_paths,json=savedPaths,proto3" json:"saved_paths,omitempty"`
+	Directories   []*DirectoryLocation `protobuf:"bytes,5,rep,name=directories,proto3" json:"directories,omitempty"`
+	HasReadFailed bool                 `protobuf:"varint,6,opt,name=has_read_failed,json=hasReadFailed,proto3" json:"has_read_failed,omitempty"`
+	// Why the mount's base was damaged, or empty.
+	BaseDamage    string `protobuf:"bytes,7,opt,name=base_damage,json=baseDamage,proto3" json:"base_damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointDescription) Reset() {
+	*x = CheckpointDescription{}
+	mi := &file_mount_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointDescription) ProtoMessage() {}
+
+func (x *CheckpointDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointDescription.ProtoReflect.Descriptor instead.
+func (*CheckpointDescription) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CheckpointDescription) GetChanges() []*Entry {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetRules() *PathRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetState() *CommitState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetSavedPaths() []*SavedPath {
+	if x != nil {
+		return x.SavedPaths
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetDirectories() []*DirectoryLocation {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetHasReadFailed() bool {
+	if x != nil {
+		return x.HasReadFailed
+	}
+	return false
+}
+
+func (x *CheckpointDescription) GetBaseDamage() string {
+	if x != nil {
+		return x.BaseDamage
+	}
+	return ""
+}
+
+// The path that a saved directory had in the mount, which may have renamed it.
+type DirectoryLocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SavedPath     []byte                 `protobuf:"bytes,1,opt,name=saved_path,json=savedPath,proto3" json:"saved_path,omitempty"`
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryLocation) Reset() {
+	*x = DirectoryLocation{}
+	mi := &file_mount_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryLocation) ProtoMessage() {}
+
+func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryLocation.ProtoReflect.Descriptor instead.
+func (*DirectoryLocation) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DirectoryLocation) GetSavedPath() []byte {
+	if x != nil {
+		return x.SavedPath
+	}
+	return nil
+}
+
+func (x *DirectoryLocation) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // The result of a commit whose caller may not have received it.
 type CommitOutcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestKey    string                 `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
-	Response      *CommitResponse        `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
-	Error         *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RequestKey string                 `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Response   *CommitResponse        `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	Error      *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// The workspace that the commit was to create, if any.
+	ToFork        string `protobuf:"bytes,4,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitOutcome) Reset() {
 	*x = CommitOutcome{}
-	mi := &file_mount_proto_msgTypes[3]
+	mi := &file_mount_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +693,7 @@ func (x *CommitOutcome) String() string {
 func (*CommitOutcome) ProtoMessage() {}
 
 func (x *CommitOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[3]
+	mi := &file_mount_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +706,7 @@ func (x *CommitOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOutcome.ProtoReflect.Descriptor instead.
 func (*CommitOutcome) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{3}
+	return file_mount_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitOutcome) GetRequestKey() string {
@@ -394,6 +730,13 @@ func (x *CommitOutcome) GetError() *Error {
 	return nil
 }
 
+func (x *CommitOutcome) GetToFork() string {
+	if x != nil {
+		return x.ToFork
+	}
+	return ""
+}
+
 type CommitState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The mount's last accepted commit, and its log index.
@@ -401,13 +744,19 @@ type CommitState struct {
 	LastIndex      uint64         `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Pending        *PendingCommit `protobuf:"bytes,3,opt,name=pending,proto3" json:"pending,omitempty"`
 	Unreported     *CommitOutcome `protobuf:"bytes,4,opt,name=unreported,proto3" json:"unreported,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset until the first live rebase.
+	Rebased *RebasedBase `protobuf:"bytes,40,opt,name=rebased,proto3" json:"rebased,omitempty"`
+	// The sequence number of the mount's last change set. A rebase keeps it.
+	ChangeSetCount uint64 `protobuf:"varint,5,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
+	// The change sets whose paths the executor has forgotten. Any change may belong to them.
+	ForgottenChangeSetIds [][]byte `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CommitState) Reset() {
 	*x = CommitState{}
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +768,7 @@ func (x *CommitState) String() string {
 func (*CommitState) ProtoMessage() {}
 
 func (x *CommitState) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +781,7 @@ func (x *CommitState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitState.ProtoReflect.Descriptor instead.
 func (*CommitState) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{4}
+	return file_mount_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitState) GetLastGeneration() uint64 {
@@ -463,11 +812,121 @@ func (x *CommitState) GetUnreported() *CommitOutcome {
 	return nil
 }
 
+func (x *CommitState) GetRebased() *RebasedBase {
+	if x != nil {
+		return x.Rebased
+	}
+	return nil
+}
+
+func (x *CommitState) GetChangeSetCount() uint64 {
+	if x != nil {
+		return x.ChangeSetCount
+	}
+	return 0
+}
+
+func (x *CommitState) GetForgottenChangeSetIds() [][]byte {
+	if x != nil {
+		return x.ForgottenChangeSetIds
+	}
+	return nil
+}
+
+// The generation that a live rebase moved a mount to. Storage does not pin it. The mount's saved paths
+// hold its difference from the pinned generation, and no path has an older base.
+type RebasedBase struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A log index at which the generation existed.
+	Index       uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Digest      []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	KeyedDigest []byte `protobuf:"bytes,4,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
+	// Counts the mount's live rebases that changed files.
+	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// What they have added to the mount's changes, which does not count against its size limit.
+	ExemptBytes   int64 `protobuf:"varint,7,opt,name=exempt_bytes,json=exemptBytes,proto3" json:"exempt_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebasedBase) Reset() {
+	*x = RebasedBase{}
+	mi := &file_mount_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebasedBase) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebasedBase) ProtoMessage() {}
+
+func (x *RebasedBase) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebasedBase.ProtoReflect.Descriptor instead.
+func (*RebasedBase) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RebasedBase) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RebasedBase) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RebasedBase) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *RebasedBase) GetKeyedDigest() []byte {
+	if x != nil {
+		return x.KeyedDigest
+	}
+	return nil
+}
+
+func (x *RebasedBase) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *RebasedBase) GetExemptBytes() int64 {
+	if x != nil {
+		return x.ExemptBytes
+	}
+	return 0
+}
+
 var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xd9\x04\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xe4\b\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -490,27 +949,72 @@ const file_mount_proto_rawDesc = "" +
 	"\abackend\x18\x0e \x01(\tR\abackend\x12%\n" +
 	"\x0ecreator_groups\x18\x0f \x03(\rR\rcreatorGroups\x12\x1d\n" +
 	"\n" +
-	"mounted_ns\x18\x10 \x01(\x03R\tmountedNs\x1a9\n" +
+	"mounted_ns\x18\x10 \x01(\x03R\tmountedNs\x12\x1d\n" +
+	"\n" +
+	"size_limit\x18\x11 \x01(\x03R\tsizeLimit\x12!\n" +
+	"\fmount_socket\x18\x12 \x01(\fR\vmountSocket\x12!\n" +
+	"\fkeyed_digest\x18\x13 \x01(\fR\vkeyedDigest\x12\x1d\n" +
+	"\n" +
+	"digest_key\x18\x14 \x01(\fR\tdigestKey\x121\n" +
+	"\arequest\x18\x15 \x01(\v2\x17.snapws.v1.MountRequestR\arequest\x12\x1b\n" +
+	"\ton_demand\x18\x1e \x01(\bR\bonDemand\x12+\n" +
+	"\x11read_dependencies\x18\x1f \x03(\fR\x10readDependencies\x12&\n" +
+	"\x0fhas_read_failed\x18  \x01(\bR\rhasReadFailed\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x182 \x01(\tR\n" +
+	"checkpoint\x12\x15\n" +
+	"\x06ttl_ns\x183 \x01(\x03R\x05ttlNs\x12,\n" +
+	"\x12discards_on_expiry\x184 \x01(\bR\x10discardsOnExpiry\x12\x1f\n" +
+	"\vis_resuming\x185 \x01(\bR\n" +
+	"isResuming\x12)\n" +
+	"\x10inherited_damage\x186 \x01(\tR\x0finheritedDamage\x12\x17\n" +
+	"\acall_id\x187 \x01(\tR\x06callId\x12\x16\n" +
+	"\x06cgroup\x18( \x01(\fR\x06cgroup\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x02\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
 	"\bdiverged\x18\x03 \x01(\bR\bdiverged\x12\x18\n" +
-	"\acontent\x18\x04 \x01(\fR\acontent\"\xca\x01\n" +
+	"\acontent\x18\x04 \x01(\fR\acontent\x12 \n" +
+	"\fis_time_only\x18\n" +
+	" \x01(\bR\n" +
+	"isTimeOnly\x12)\n" +
+	"\x04role\x18\v \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12$\n" +
+	"\x0ehas_local_time\x18\f \x01(\bR\fhasLocalTime\x12!\n" +
+	"\fdirectory_id\x18\r \x01(\x06R\vdirectoryId\x12\"\n" +
+	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\"\xec\x01\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
 	"savedPaths\x125\n" +
 	"\bresponse\x18\x03 \x01(\v2\x19.snapws.v1.CommitResponseR\bresponse\x12\x1d\n" +
 	"\n" +
-	"page_count\x18\x04 \x01(\rR\tpageCount\"\x8f\x01\n" +
+	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
+	"\fis_time_only\x18\n" +
+	" \x01(\bR\n" +
+	"isTimeOnly\"\xdd\x02\n" +
+	"\x15CheckpointDescription\x12*\n" +
+	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
+	"\x05state\x18\x03 \x01(\v2\x16.snapws.v1.CommitStateR\x05state\x125\n" +
+	"\vsaved_paths\x18\x04 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
+	"savedPaths\x12>\n" +
+	"\vdirectories\x18\x05 \x03(\v2\x1c.snapws.v1.DirectoryLocationR\vdirectories\x12&\n" +
+	"\x0fhas_read_failed\x18\x06 \x01(\bR\rhasReadFailed\x12\x1f\n" +
+	"\vbase_damage\x18\a \x01(\tR\n" +
+	"baseDamage\"F\n" +
+	"\x11DirectoryLocation\x12\x1d\n" +
+	"\n" +
+	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xa8\x01\n" +
 	"\rCommitOutcome\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x125\n" +
 	"\bresponse\x18\x02 \x01(\v2\x19.snapws.v1.CommitResponseR\bresponse\x12&\n" +
-	"\x05error\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\x05error\"\xc3\x01\n" +
+	"\x05error\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\x05error\x12\x17\n" +
+	"\ato_fork\x18\x04 \x01(\tR\x06toFork\"\xd8\x02\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -518,7 +1022,19 @@ const file_mount_proto_rawDesc = "" +
 	"\apending\x18\x03 \x01(\v2\x18.snapws.v1.PendingCommitR\apending\x128\n" +
 	"\n" +
 	"unreported\x18\x04 \x01(\v2\x18.snapws.v1.CommitOutcomeR\n" +
-	"unreportedB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"unreported\x120\n" +
+	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x12(\n" +
+	"\x10change_set_count\x18\x05 \x01(\x04R\x0echangeSetCount\x127\n" +
+	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\"\xbd\x01\n" +
+	"\vRebasedBase\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
+	"\fkeyed_digest\x18\x04 \x01(\fR\vkeyedDigest\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12!\n" +
+	"\fexempt_bytes\x18\a \x01(\x03R\vexemptBytesB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_mount_proto_rawDescOnce sync.Once
@@ -532,39 +1048,53 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_mount_proto_goTypes = []any{
-	(*LocalMount)(nil),     // 0: snapws.v1.LocalMount
-	(*SavedPath)(nil),      // 1: snapws.v1.SavedPath
-	(*PendingCommit)(nil),  // 2: snapws.v1.PendingCommit
-	(*CommitOutcome)(nil),  // 3: snapws.v1.CommitOutcome
-	(*CommitState)(nil),    // 4: snapws.v1.CommitState
-	nil,                    // 5: snapws.v1.LocalMount.LabelsEntry
-	(*WorkspaceInfo)(nil),  // 6: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),          // 7: snapws.v1.Owner
-	(*Entry)(nil),          // 8: snapws.v1.Entry
-	(*Command)(nil),        // 9: snapws.v1.Command
-	(*CommitResponse)(nil), // 10: snapws.v1.CommitResponse
-	(*Error)(nil),          // 11: snapws.v1.Error
+	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
+	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
+	(*PendingCommit)(nil),         // 2: snapws.v1.PendingCommit
+	(*CheckpointDescription)(nil), // 3: snapws.v1.CheckpointDescription
+	(*DirectoryLocation)(nil),     // 4: snapws.v1.DirectoryLocation
+	(*CommitOutcome)(nil),         // 5: snapws.v1.CommitOutcome
+	(*CommitState)(nil),           // 6: snapws.v1.CommitState
+	(*RebasedBase)(nil),           // 7: snapws.v1.RebasedBase
+	nil,                           // 8: snapws.v1.LocalMount.LabelsEntry
+	(*WorkspaceInfo)(nil),         // 9: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 10: snapws.v1.Owner
+	(*MountRequest)(nil),          // 11: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 12: snapws.v1.Entry
+	(ChangeRole)(0),               // 13: snapws.v1.ChangeRole
+	(*Command)(nil),               // 14: snapws.v1.Command
+	(*CommitResponse)(nil),        // 15: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 16: snapws.v1.PathRules
+	(*Error)(nil),                 // 17: snapws.v1.Error
 }
 var file_mount_proto_depIdxs = []int32{
-	6,  // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	7,  // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	7,  // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
-	5,  // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	8,  // 4: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	9,  // 5: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
-	1,  // 6: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	10, // 7: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	10, // 8: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	11, // 9: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	2,  // 10: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	3,  // 11: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	10, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	10, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	8,  // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
+	11, // 4: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	12, // 5: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	13, // 6: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	14, // 7: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	1,  // 8: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
+	15, // 9: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	12, // 10: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	16, // 11: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	6,  // 12: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	1,  // 13: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
+	4,  // 14: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
+	15, // 15: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	17, // 16: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	2,  // 17: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	5,  // 18: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	7,  // 19: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -581,7 +1111,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

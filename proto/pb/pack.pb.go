@@ -274,7 +274,9 @@ type GetStoreStatusResponse struct {
 	// The node accepts uploads.
 	Writable bool `protobuf:"varint,1,opt,name=writable,proto3" json:"writable,omitempty"`
 	// The node has every shard that the catalog lists for it.
-	Repaired      bool `protobuf:"varint,2,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	Repaired bool `protobuf:"varint,2,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// Set if only a lack of space keeps the node from being writable: the bytes that shards which replace larger ones may take.
+	ReserveBytes  *int64 `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3,oneof" json:"reserve_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +323,13 @@ func (x *GetStoreStatusResponse) GetRepaired() bool {
 		return x.Repaired
 	}
 	return false
+}
+
+func (x *GetStoreStatusResponse) GetReserveBytes() int64 {
+	if x != nil && x.ReserveBytes != nil {
+		return *x.ReserveBytes
+	}
+	return 0
 }
 
 type CheckShardRequest struct {
@@ -526,10 +535,12 @@ const file_pack_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\"\x17\n" +
-	"\x15GetStoreStatusRequest\"P\n" +
+	"\x15GetStoreStatusRequest\"\x8c\x01\n" +
 	"\x16GetStoreStatusResponse\x12\x1a\n" +
 	"\bwritable\x18\x01 \x01(\bR\bwritable\x12\x1a\n" +
-	"\brepaired\x18\x02 \x01(\bR\brepaired\"N\n" +
+	"\brepaired\x18\x02 \x01(\bR\brepaired\x12(\n" +
+	"\rreserve_bytes\x18\x03 \x01(\x03H\x00R\freserveBytes\x88\x01\x01B\x10\n" +
+	"\x0e_reserve_bytes\"N\n" +
 	"\x11CheckShardRequest\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x14\n" +
@@ -602,6 +613,7 @@ func file_pack_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_common_proto_init()
+	file_pack_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

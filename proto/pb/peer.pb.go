@@ -153,9 +153,7 @@ type PeerTransfer struct {
 	// Assigned by a tracker. A transfer only ever waits for one of lower rank, which rules out cycles.
 	Rank uint64 `protobuf:"varint,3,opt,name=rank,proto3" json:"rank,omitempty"`
 	// The executor that it reads from. Empty for storage.
-	Source string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
-	// Too slow to relay.
-	Degraded      bool `protobuf:"varint,5,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	Source        string `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,13 +216,6 @@ func (x *PeerTransfer) GetSource() string {
 	return ""
 }
 
-func (x *PeerTransfer) GetDegraded() bool {
-	if x != nil {
-		return x.Degraded
-	}
-	return false
-}
-
 type AnnounceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Caller *TrackerCaller         `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -232,7 +223,11 @@ type AnnounceRequest struct {
 	Full     bool       `protobuf:"varint,2,opt,name=full,proto3" json:"full,omitempty"`
 	Holdings []*Holding `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// Always the whole list.
-	Transfers     []*PeerTransfer `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	Transfers []*PeerTransfer `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// The chunks that reads have waited for since the last request.
+	ReadHints []*ReadHints `protobuf:"bytes,5,rep,name=read_hints,json=readHints,proto3" json:"read_hints,omitempty"`
+	// The executor takes no new mounts, so ListHolders leaves it out.
+	IsDraining    bool `protobuf:"varint,15,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +290,83 @@ func (x *AnnounceRequest) GetTransfers() []*PeerTransfer {
 	return nil
 }
 
+func (x *AnnounceRequest) GetReadHints() []*ReadHints {
+	if x != nil {
+		return x.ReadHints
+	}
+	return nil
+}
+
+func (x *AnnounceRequest) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+// Chunks of a workspace that reads have waited for. They only guide the order of a download.
+type ReadHints struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// The first eight bytes of each hash, little-endian.
+	Keys []uint64 `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// In a response: how many of keys, at its start, were reported more than once.
+	RepeatedCount uint32 `protobuf:"varint,3,opt,name=repeated_count,json=repeatedCount,proto3" json:"repeated_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHints) Reset() {
+	*x = ReadHints{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHints) ProtoMessage() {}
+
+func (x *ReadHints) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHints.ProtoReflect.Descriptor instead.
+func (*ReadHints) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReadHints) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ReadHints) GetKeys() []uint64 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ReadHints) GetRepeatedCount() uint32 {
+	if x != nil {
+		return x.RepeatedCount
+	}
+	return 0
+}
+
 type AnnounceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The tracker has no whole list from this session.
@@ -305,7 +377,7 @@ type AnnounceResponse struct {
 
 func (x *AnnounceResponse) Reset() {
 	*x = AnnounceResponse{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +389,7 @@ func (x *AnnounceResponse) String() string {
 func (*AnnounceResponse) ProtoMessage() {}
 
 func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +402,7 @@ func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnnounceResponse) GetNeedsFull() bool {
@@ -348,19 +420,16 @@ type FindSourceRequest struct {
 	// The generation that the caller already has, if any.
 	CachedGeneration uint64 `protobuf:"varint,3,opt,name=cached_generation,json=cachedGeneration,proto3" json:"cached_generation,omitempty"`
 	// The sources that were tried, and the last one again if it did not answer correctly.
-	Excluded []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
-	Failed   string   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
-	// The uncompressed bytes that a new transfer needs, or 0 if that is unknown.
-	ExpectedBytes int64 `protobuf:"varint,6,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
-	// Name a peer even if storage has bandwidth to spare.
-	PrefersPeers  bool `protobuf:"varint,7,opt,name=prefers_peers,json=prefersPeers,proto3" json:"prefers_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Excluded       []string `protobuf:"bytes,4,rep,name=excluded,proto3" json:"excluded,omitempty"`
+	Failed         string   `protobuf:"bytes,5,opt,name=failed,proto3" json:"failed,omitempty"`
+	NeedsReadHints bool     `protobuf:"varint,8,opt,name=needs_read_hints,json=needsReadHints,proto3" json:"needs_read_hints,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindSourceRequest) Reset() {
 	*x = FindSourceRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +441,7 @@ func (x *FindSourceRequest) String() string {
 func (*FindSourceRequest) ProtoMessage() {}
 
 func (x *FindSourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +454,7 @@ func (x *FindSourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSourceRequest.ProtoReflect.Descriptor instead.
 func (*FindSourceRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FindSourceRequest) GetCaller() *TrackerCaller {
@@ -423,16 +492,9 @@ func (x *FindSourceRequest) GetFailed() string {
 	return ""
 }
 
-func (x *FindSourceRequest) GetExpectedBytes() int64 {
+func (x *FindSourceRequest) GetNeedsReadHints() bool {
 	if x != nil {
-		return x.ExpectedBytes
-	}
-	return 0
-}
-
-func (x *FindSourceRequest) GetPrefersPeers() bool {
-	if x != nil {
-		return x.PrefersPeers
+		return x.NeedsReadHints
 	}
 	return false
 }
@@ -441,7 +503,7 @@ type PeerSource struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// The peer serves only what it already has, and so is no link of a chain.
+	// The peer serves only what it already has, and never waits for more.
 	IsHolder      bool `protobuf:"varint,3,opt,name=is_holder,json=isHolder,proto3" json:"is_holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -449,7 +511,7 @@ type PeerSource struct {
 
 func (x *PeerSource) Reset() {
 	*x = PeerSource{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +523,7 @@ func (x *PeerSource) String() string {
 func (*PeerSource) ProtoMessage() {}
 
 func (x *PeerSource) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +536,7 @@ func (x *PeerSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSource.ProtoReflect.Descriptor instead.
 func (*PeerSource) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerSource) GetName() string {
@@ -501,16 +563,18 @@ func (x *PeerSource) GetIsHolder() bool {
 type FindSourceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rank  uint64                 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
-	// Unset if the caller should read from storage.
-	Source         *PeerSource `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	ManifestSource *PeerSource `protobuf:"bytes,3,opt,name=manifest_source,json=manifestSource,proto3" json:"manifest_source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The one source of an executor of an earlier release. Unset if the zone has none.
+	Source *PeerSource `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The peers to stripe chunks over. An old tracker names only source.
+	Sources       []*PeerSource `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	ReadHints     *ReadHints    `protobuf:"bytes,5,opt,name=read_hints,json=readHints,proto3" json:"read_hints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindSourceResponse) Reset() {
 	*x = FindSourceResponse{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +586,7 @@ func (x *FindSourceResponse) String() string {
 func (*FindSourceResponse) ProtoMessage() {}
 
 func (x *FindSourceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +599,7 @@ func (x *FindSourceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSourceResponse.ProtoReflect.Descriptor instead.
 func (*FindSourceResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindSourceResponse) GetRank() uint64 {
@@ -552,9 +616,16 @@ func (x *FindSourceResponse) GetSource() *PeerSource {
 	return nil
 }
 
-func (x *FindSourceResponse) GetManifestSource() *PeerSource {
+func (x *FindSourceResponse) GetSources() []*PeerSource {
 	if x != nil {
-		return x.ManifestSource
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *FindSourceResponse) GetReadHints() *ReadHints {
+	if x != nil {
+		return x.ReadHints
 	}
 	return nil
 }
@@ -568,7 +639,7 @@ type ListHoldersRequest struct {
 
 func (x *ListHoldersRequest) Reset() {
 	*x = ListHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +651,7 @@ func (x *ListHoldersRequest) String() string {
 func (*ListHoldersRequest) ProtoMessage() {}
 
 func (x *ListHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +664,7 @@ func (x *ListHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListHoldersRequest) GetWorkspaceId() []byte {
@@ -615,7 +686,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +698,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +711,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holder) GetName() string {
@@ -680,7 +751,7 @@ type ListHoldersResponse struct {
 
 func (x *ListHoldersResponse) Reset() {
 	*x = ListHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +763,7 @@ func (x *ListHoldersResponse) String() string {
 func (*ListHoldersResponse) ProtoMessage() {}
 
 func (x *ListHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +776,7 @@ func (x *ListHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListHoldersResponse) GetHolders() []*Holder {
@@ -715,83 +786,15 @@ func (x *ListHoldersResponse) GetHolders() []*Holder {
 	return nil
 }
 
-type ReadPeerManifestRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
-	Rank        uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
-	// 0 is the empty tree.
-	FromGeneration uint64 `protobuf:"varint,3,opt,name=from_generation,json=fromGeneration,proto3" json:"from_generation,omitempty"`
-	// A peer that lacks it sends its nearest generation.
-	ToGeneration  uint64 `protobuf:"varint,4,opt,name=to_generation,json=toGeneration,proto3" json:"to_generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadPeerManifestRequest) Reset() {
-	*x = ReadPeerManifestRequest{}
-	mi := &file_peer_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadPeerManifestRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadPeerManifestRequest) ProtoMessage() {}
-
-func (x *ReadPeerManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadPeerManifestRequest.ProtoReflect.Descriptor instead.
-func (*ReadPeerManifestRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ReadPeerManifestRequest) GetWorkspaceId() []byte {
-	if x != nil {
-		return x.WorkspaceId
-	}
-	return nil
-}
-
-func (x *ReadPeerManifestRequest) GetRank() uint64 {
-	if x != nil {
-		return x.Rank
-	}
-	return 0
-}
-
-func (x *ReadPeerManifestRequest) GetFromGeneration() uint64 {
-	if x != nil {
-		return x.FromGeneration
-	}
-	return 0
-}
-
-func (x *ReadPeerManifestRequest) GetToGeneration() uint64 {
-	if x != nil {
-		return x.ToGeneration
-	}
-	return 0
-}
-
 type ReadPeerChunksRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	Rank        uint64                 `protobuf:"varint,2,opt,name=rank,proto3" json:"rank,omitempty"`
 	Hashes      []byte                 `protobuf:"bytes,3,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// How many consecutive hashes make each frame. A frame's chunks total at most one maximal chunk.
-	FrameLengths  []uint32 `protobuf:"varint,4,rep,packed,name=frame_lengths,json=frameLengths,proto3" json:"frame_lengths,omitempty"`
+	FrameLengths []uint32 `protobuf:"varint,4,rep,packed,name=frame_lengths,json=frameLengths,proto3" json:"frame_lengths,omitempty"`
+	// A run waits for the caller's download, so the download that it relays must not pause.
+	IsAwaited     bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,19 +857,22 @@ func (x *ReadPeerChunksRequest) GetFrameLengths() []uint32 {
 	return nil
 }
 
+func (x *ReadPeerChunksRequest) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
+	}
+	return false
+}
+
 type PeerFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// See chunk.Encode. Empty in a heartbeat.
 	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	// Chunks: the frame's position in the request, and the positions in it that the sender lacks.
+	// The frame's position in the request, and the positions in it that the sender lacks.
 	Index   uint32   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Omitted []uint32 `protobuf:"varint,3,rep,packed,name=omitted,proto3" json:"omitted,omitempty"`
 	// The sender has nothing else ready, so a low rate is not the fault of this connection.
-	Starved bool `protobuf:"varint,4,opt,name=starved,proto3" json:"starved,omitempty"`
-	// The bytes per second of the sender's own latest download.
-	DownloadRate int64 `protobuf:"varint,5,opt,name=download_rate,json=downloadRate,proto3" json:"download_rate,omitempty"`
-	// Manifests: the generation that is sent.
-	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	Starved       bool `protobuf:"varint,4,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,20 +935,6 @@ func (x *PeerFrame) GetStarved() bool {
 	return false
 }
 
-func (x *PeerFrame) GetDownloadRate() int64 {
-	if x != nil {
-		return x.DownloadRate
-	}
-	return 0
-}
-
-func (x *PeerFrame) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -958,40 +950,48 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x99\x01\n" +
+	"\bcomplete\x18\x03 \x01(\bR\bcomplete\"\x83\x01\n" +
 	"\fPeerTransfer\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\x04R\x04rank\x12\x16\n" +
-	"\x06source\x18\x04 \x01(\tR\x06source\x12\x1a\n" +
-	"\bdegraded\x18\x05 \x01(\bR\bdegraded\"\xbe\x01\n" +
+	"\x06source\x18\x04 \x01(\tR\x06sourceJ\x04\b\x05\x10\x06\"\x94\x02\n" +
 	"\x0fAnnounceRequest\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.snapws.v1.TrackerCallerR\x06caller\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12.\n" +
 	"\bholdings\x18\x03 \x03(\v2\x12.snapws.v1.HoldingR\bholdings\x125\n" +
-	"\ttransfers\x18\x04 \x03(\v2\x17.snapws.v1.PeerTransferR\ttransfers\"1\n" +
+	"\ttransfers\x18\x04 \x03(\v2\x17.snapws.v1.PeerTransferR\ttransfers\x123\n" +
+	"\n" +
+	"read_hints\x18\x05 \x03(\v2\x14.snapws.v1.ReadHintsR\treadHints\x12\x1f\n" +
+	"\vis_draining\x18\x0f \x01(\bR\n" +
+	"isDraining\"i\n" +
+	"\tReadHints\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12%\n" +
+	"\x0erepeated_count\x18\x03 \x01(\rR\rrepeatedCount\"1\n" +
 	"\x10AnnounceResponse\x12\x1d\n" +
 	"\n" +
-	"needs_full\x18\x01 \x01(\bR\tneedsFull\"\xa7\x02\n" +
+	"needs_full\x18\x01 \x01(\bR\tneedsFull\"\x91\x02\n" +
 	"\x11FindSourceRequest\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.snapws.v1.TrackerCallerR\x06caller\x123\n" +
 	"\btransfer\x18\x02 \x01(\v2\x17.snapws.v1.PeerTransferR\btransfer\x12+\n" +
 	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\x12\x1a\n" +
 	"\bexcluded\x18\x04 \x03(\tR\bexcluded\x12\x16\n" +
-	"\x06failed\x18\x05 \x01(\tR\x06failed\x12%\n" +
-	"\x0eexpected_bytes\x18\x06 \x01(\x03R\rexpectedBytes\x12#\n" +
-	"\rprefers_peers\x18\a \x01(\bR\fprefersPeers\"W\n" +
+	"\x06failed\x18\x05 \x01(\tR\x06failed\x12(\n" +
+	"\x10needs_read_hints\x18\b \x01(\bR\x0eneedsReadHintsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"W\n" +
 	"\n" +
 	"PeerSource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tis_holder\x18\x03 \x01(\bR\bisHolder\"\x97\x01\n" +
+	"\tis_holder\x18\x03 \x01(\bR\bisHolder\"\xc3\x01\n" +
 	"\x12FindSourceResponse\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x04R\x04rank\x12-\n" +
-	"\x06source\x18\x02 \x01(\v2\x15.snapws.v1.PeerSourceR\x06source\x12>\n" +
-	"\x0fmanifest_source\x18\x03 \x01(\v2\x15.snapws.v1.PeerSourceR\x0emanifestSource\"7\n" +
+	"\x06source\x18\x02 \x01(\v2\x15.snapws.v1.PeerSourceR\x06source\x12/\n" +
+	"\asources\x18\x04 \x03(\v2\x15.snapws.v1.PeerSourceR\asources\x123\n" +
+	"\n" +
+	"read_hints\x18\x05 \x01(\v2\x14.snapws.v1.ReadHintsR\treadHintsJ\x04\b\x03\x10\x04\"7\n" +
 	"\x12ListHoldersRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"l\n" +
 	"\x06Holder\x12\x12\n" +
@@ -1002,33 +1002,25 @@ const file_peer_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"B\n" +
 	"\x13ListHoldersResponse\x12+\n" +
-	"\aholders\x18\x01 \x03(\v2\x11.snapws.v1.HolderR\aholders\"\x9e\x01\n" +
-	"\x17ReadPeerManifestRequest\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
-	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12'\n" +
-	"\x0ffrom_generation\x18\x03 \x01(\x04R\x0efromGeneration\x12#\n" +
-	"\rto_generation\x18\x04 \x01(\x04R\ftoGeneration\"\x8b\x01\n" +
+	"\aholders\x18\x01 \x03(\v2\x11.snapws.v1.HolderR\aholders\"\xaa\x01\n" +
 	"\x15ReadPeerChunksRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x16\n" +
 	"\x06hashes\x18\x03 \x01(\fR\x06hashes\x12#\n" +
-	"\rframe_lengths\x18\x04 \x03(\rR\fframeLengths\"\xae\x01\n" +
+	"\rframe_lengths\x18\x04 \x03(\rR\fframeLengths\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"u\n" +
 	"\tPeerFrame\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
 	"\aomitted\x18\x03 \x03(\rR\aomitted\x12\x18\n" +
-	"\astarved\x18\x04 \x01(\bR\astarved\x12#\n" +
-	"\rdownload_rate\x18\x05 \x01(\x03R\fdownloadRate\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x06 \x01(\x04R\n" +
-	"generation2\xee\x01\n" +
+	"\astarved\x18\x04 \x01(\bR\astarvedJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a2\xee\x01\n" +
 	"\x0eTrackerService\x12C\n" +
 	"\bAnnounce\x12\x1a.snapws.v1.AnnounceRequest\x1a\x1b.snapws.v1.AnnounceResponse\x12I\n" +
 	"\n" +
 	"FindSource\x12\x1c.snapws.v1.FindSourceRequest\x1a\x1d.snapws.v1.FindSourceResponse\x12L\n" +
-	"\vListHolders\x12\x1d.snapws.v1.ListHoldersRequest\x1a\x1e.snapws.v1.ListHoldersResponse2\xa9\x01\n" +
-	"\vPeerService\x12N\n" +
-	"\x10ReadPeerManifest\x12\".snapws.v1.ReadPeerManifestRequest\x1a\x14.snapws.v1.PeerFrame0\x01\x12J\n" +
+	"\vListHolders\x12\x1d.snapws.v1.ListHoldersRequest\x1a\x1e.snapws.v1.ListHoldersResponse2Y\n" +
+	"\vPeerService\x12J\n" +
 	"\x0eReadPeerChunks\x12 .snapws.v1.ReadPeerChunksRequest\x1a\x14.snapws.v1.PeerFrame0\x01B&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
@@ -1045,45 +1037,45 @@ func file_peer_proto_rawDescGZIP() []byte {
 
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
-	(*TrackerCaller)(nil),           // 0: snapws.v1.TrackerCaller
-	(*Holding)(nil),                 // 1: snapws.v1.Holding
-	(*PeerTransfer)(nil),            // 2: snapws.v1.PeerTransfer
-	(*AnnounceRequest)(nil),         // 3: snapws.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),        // 4: snapws.v1.AnnounceResponse
-	(*FindSourceRequest)(nil),       // 5: snapws.v1.FindSourceRequest
-	(*PeerSource)(nil),              // 6: snapws.v1.PeerSource
-	(*FindSourceResponse)(nil),      // 7: snapws.v1.FindSourceResponse
-	(*ListHoldersRequest)(nil),      // 8: snapws.v1.ListHoldersRequest
-	(*Holder)(nil),                  // 9: snapws.v1.Holder
-	(*ListHoldersResponse)(nil),     // 10: snapws.v1.ListHoldersResponse
-	(*ReadPeerManifestRequest)(nil), // 11: snapws.v1.ReadPeerManifestRequest
-	(*ReadPeerChunksRequest)(nil),   // 12: snapws.v1.ReadPeerChunksRequest
-	(*PeerFrame)(nil),               // 13: snapws.v1.PeerFrame
+	(*TrackerCaller)(nil),         // 0: snapws.v1.TrackerCaller
+	(*Holding)(nil),               // 1: snapws.v1.Holding
+	(*PeerTransfer)(nil),          // 2: snapws.v1.PeerTransfer
+	(*AnnounceRequest)(nil),       // 3: snapws.v1.AnnounceRequest
+	(*ReadHints)(nil),             // 4: snapws.v1.ReadHints
+	(*AnnounceResponse)(nil),      // 5: snapws.v1.AnnounceResponse
+	(*FindSourceRequest)(nil),     // 6: snapws.v1.FindSourceRequest
+	(*PeerSource)(nil),            // 7: snapws.v1.PeerSource
+	(*FindSourceResponse)(nil),    // 8: snapws.v1.FindSourceResponse
+	(*ListHoldersRequest)(nil),    // 9: snapws.v1.ListHoldersRequest
+	(*Holder)(nil),                // 10: snapws.v1.Holder
+	(*ListHoldersResponse)(nil),   // 11: snapws.v1.ListHoldersResponse
+	(*ReadPeerChunksRequest)(nil), // 12: snapws.v1.ReadPeerChunksRequest
+	(*PeerFrame)(nil),             // 13: snapws.v1.PeerFrame
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: snapws.v1.AnnounceRequest.caller:type_name -> snapws.v1.TrackerCaller
 	1,  // 1: snapws.v1.AnnounceRequest.holdings:type_name -> snapws.v1.Holding
 	2,  // 2: snapws.v1.AnnounceRequest.transfers:type_name -> snapws.v1.PeerTransfer
-	0,  // 3: snapws.v1.FindSourceRequest.caller:type_name -> snapws.v1.TrackerCaller
-	2,  // 4: snapws.v1.FindSourceRequest.transfer:type_name -> snapws.v1.PeerTransfer
-	6,  // 5: snapws.v1.FindSourceResponse.source:type_name -> snapws.v1.PeerSource
-	6,  // 6: snapws.v1.FindSourceResponse.manifest_source:type_name -> snapws.v1.PeerSource
-	9,  // 7: snapws.v1.ListHoldersResponse.holders:type_name -> snapws.v1.Holder
-	3,  // 8: snapws.v1.TrackerService.Announce:input_type -> snapws.v1.AnnounceRequest
-	5,  // 9: snapws.v1.TrackerService.FindSource:input_type -> snapws.v1.FindSourceRequest
-	8,  // 10: snapws.v1.TrackerService.ListHolders:input_type -> snapws.v1.ListHoldersRequest
-	11, // 11: snapws.v1.PeerService.ReadPeerManifest:input_type -> snapws.v1.ReadPeerManifestRequest
-	12, // 12: snapws.v1.PeerService.ReadPeerChunks:input_type -> snapws.v1.ReadPeerChunksRequest
-	4,  // 13: snapws.v1.TrackerService.Announce:output_type -> snapws.v1.AnnounceResponse
-	7,  // 14: snapws.v1.TrackerService.FindSource:output_type -> snapws.v1.FindSourceResponse
-	10, // 15: snapws.v1.TrackerService.ListHolders:output_type -> snapws.v1.ListHoldersResponse
-	13, // 16: snapws.v1.PeerService.ReadPeerManifest:output_type -> snapws.v1.PeerFrame
+	4,  // 3: snapws.v1.AnnounceRequest.read_hints:type_name -> snapws.v1.ReadHints
+	0,  // 4: snapws.v1.FindSourceRequest.caller:type_name -> snapws.v1.TrackerCaller
+	2,  // 5: snapws.v1.FindSourceRequest.transfer:type_name -> snapws.v1.PeerTransfer
+	7,  // 6: snapws.v1.FindSourceResponse.source:type_name -> snapws.v1.PeerSource
+	7,  // 7: snapws.v1.FindSourceResponse.sources:type_name -> snapws.v1.PeerSource
+	4,  // 8: snapws.v1.FindSourceResponse.read_hints:type_name -> snapws.v1.ReadHints
+	10, // 9: snapws.v1.ListHoldersResponse.holders:type_name -> snapws.v1.Holder
+	3,  // 10: snapws.v1.TrackerService.Announce:input_type -> snapws.v1.AnnounceRequest
+	6,  // 11: snapws.v1.TrackerService.FindSource:input_type -> snapws.v1.FindSourceRequest
+	9,  // 12: snapws.v1.TrackerService.ListHolders:input_type -> snapws.v1.ListHoldersRequest
+	12, // 13: snapws.v1.PeerService.ReadPeerChunks:input_type -> snapws.v1.ReadPeerChunksRequest
+	5,  // 14: snapws.v1.TrackerService.Announce:output_type -> snapws.v1.AnnounceResponse
+	8,  // 15: snapws.v1.TrackerService.FindSource:output_type -> snapws.v1.FindSourceResponse
+	11, // 16: snapws.v1.TrackerService.ListHolders:output_type -> snapws.v1.ListHoldersResponse
 	13, // 17: snapws.v1.PeerService.ReadPeerChunks:output_type -> snapws.v1.PeerFrame
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

@@ -29,6 +29,10 @@ const (
 	WorkspaceStatus_WORKSPACE_STATUS_BUILDING WorkspaceStatus = 1
 	WorkspaceStatus_WORKSPACE_STATUS_DELETED  WorkspaceStatus = 2
 	WorkspaceStatus_WORKSPACE_STATUS_PURGING  WorkspaceStatus = 3
+	// Since version 2. It was deleted before the retention, and remains only as a base of forks.
+	WorkspaceStatus_WORKSPACE_STATUS_HIDDEN WorkspaceStatus = 4
+	// Since version 2. It has no name, and holds the content of a checkpoint.
+	WorkspaceStatus_WORKSPACE_STATUS_CHECKPOINT WorkspaceStatus = 8
 )
 
 // Enum value maps for WorkspaceStatus.
@@ -38,12 +42,16 @@ var (
 		1: "WORKSPACE_STATUS_BUILDING",
 		2: "WORKSPACE_STATUS_DELETED",
 		3: "WORKSPACE_STATUS_PURGING",
+		4: "WORKSPACE_STATUS_HIDDEN",
+		8: "WORKSPACE_STATUS_CHECKPOINT",
 	}
 	WorkspaceStatus_value = map[string]int32{
-		"WORKSPACE_STATUS_LIVE":     0,
-		"WORKSPACE_STATUS_BUILDING": 1,
-		"WORKSPACE_STATUS_DELETED":  2,
-		"WORKSPACE_STATUS_PURGING":  3,
+		"WORKSPACE_STATUS_LIVE":       0,
+		"WORKSPACE_STATUS_BUILDING":   1,
+		"WORKSPACE_STATUS_DELETED":    2,
+		"WORKSPACE_STATUS_PURGING":    3,
+		"WORKSPACE_STATUS_HIDDEN":     4,
+		"WORKSPACE_STATUS_CHECKPOINT": 8,
 	}
 )
 
@@ -72,6 +80,59 @@ func (x WorkspaceStatus) Number() protoreflect.EnumNumber {
 // Deprecated: Use WorkspaceStatus.Descriptor instead.
 func (WorkspaceStatus) EnumDescriptor() ([]byte, []int) {
 	return file_state_proto_rawDescGZIP(), []int{0}
+}
+
+// How the entry that a row replaces compares with the row's.
+type ReplacedEntry int32
+
+const (
+	ReplacedEntry_REPLACED_ENTRY_OTHER_CONTENT ReplacedEntry = 0
+	ReplacedEntry_REPLACED_ENTRY_ABSENT        ReplacedEntry = 1
+	ReplacedEntry_REPLACED_ENTRY_OTHER_TIME    ReplacedEntry = 2
+	ReplacedEntry_REPLACED_ENTRY_EQUAL         ReplacedEntry = 3
+)
+
+// Enum value maps for ReplacedEntry.
+var (
+	ReplacedEntry_name = map[int32]string{
+		0: "REPLACED_ENTRY_OTHER_CONTENT",
+		1: "REPLACED_ENTRY_ABSENT",
+		2: "REPLACED_ENTRY_OTHER_TIME",
+		3: "REPLACED_ENTRY_EQUAL",
+	}
+	ReplacedEntry_value = map[string]int32{
+		"REPLACED_ENTRY_OTHER_CONTENT": 0,
+		"REPLACED_ENTRY_ABSENT":        1,
+		"REPLACED_ENTRY_OTHER_TIME":    2,
+		"REPLACED_ENTRY_EQUAL":         3,
+	}
+)
+
+func (x ReplacedEntry) Enum() *ReplacedEntry {
+	p := new(ReplacedEntry)
+	*p = x
+	return p
+}
+
+func (x ReplacedEntry) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplacedEntry) Descriptor() protoreflect.EnumDescriptor {
+	return file_state_proto_enumTypes[1].Descriptor()
+}
+
+func (ReplacedEntry) Type() protoreflect.EnumType {
+	return &file_state_proto_enumTypes[1]
+}
+
+func (x ReplacedEntry) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplacedEntry.Descriptor instead.
+func (ReplacedEntry) EnumDescriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
 }
 
 type ForkPhase int32
@@ -110,11 +171,11 @@ func (x ForkPhase) String() string {
 }
 
 func (ForkPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_state_proto_enumTypes[1].Descriptor()
+	return file_state_proto_enumTypes[2].Descriptor()
 }
 
 func (ForkPhase) Type() protoreflect.EnumType {
-	return &file_state_proto_enumTypes[1]
+	return &file_state_proto_enumTypes[2]
 }
 
 func (x ForkPhase) Number() protoreflect.EnumNumber {
@@ -123,7 +184,7 @@ func (x ForkPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ForkPhase.Descriptor instead.
 func (ForkPhase) EnumDescriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 type GlobalRecord struct {
@@ -133,8 +194,20 @@ type GlobalRecord struct {
 	Clock         int64                  `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	RetentionNs   int64                  `protobuf:"varint,4,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
 	LeaseTtlNs    int64                  `protobuf:"varint,5,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Since version 2. The last settings that each member reported, in the order of the membership.
+	MemberSettings []*MemberSettings `protobuf:"bytes,6,rep,name=member_settings,json=memberSettings,proto3" json:"member_settings,omitempty"`
+	// Since version 2. The key of every keyed sum, and the log index that set it.
+	DigestKey      []byte `protobuf:"bytes,7,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
+	DigestKeyIndex uint64 `protobuf:"varint,8,opt,name=digest_key_index,json=digestKeyIndex,proto3" json:"digest_key_index,omitempty"`
+	// Since version 2. Set by the first revocation. Until then no command looks up its sender.
+	HasRevocations bool `protobuf:"varint,15,opt,name=has_revocations,json=hasRevocations,proto3" json:"has_revocations,omitempty"`
+	// Since version 2, or a restore. Mounts and stages that were opened up to this log index are invalid.
+	FenceIndex uint64 `protobuf:"varint,9,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	// Since version 2. The finish_index of the last purge, and the highest one of a purge that is no longer recorded.
+	PurgeIndex       uint64 `protobuf:"varint,20,opt,name=purge_index,json=purgeIndex,proto3" json:"purge_index,omitempty"`
+	PrunedPurgeIndex uint64 `protobuf:"varint,21,opt,name=pruned_purge_index,json=prunedPurgeIndex,proto3" json:"pruned_purge_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GlobalRecord) Reset() {
@@ -202,6 +275,116 @@ func (x *GlobalRecord) GetLeaseTtlNs() int64 {
 	return 0
 }
 
+func (x *GlobalRecord) GetMemberSettings() []*MemberSettings {
+	if x != nil {
+		return x.MemberSettings
+	}
+	return nil
+}
+
+func (x *GlobalRecord) GetDigestKey() []byte {
+	if x != nil {
+		return x.DigestKey
+	}
+	return nil
+}
+
+func (x *GlobalRecord) GetDigestKeyIndex() uint64 {
+	if x != nil {
+		return x.DigestKeyIndex
+	}
+	return 0
+}
+
+func (x *GlobalRecord) GetHasRevocations() bool {
+	if x != nil {
+		return x.HasRevocations
+	}
+	return false
+}
+
+func (x *GlobalRecord) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
+}
+
+func (x *GlobalRecord) GetPurgeIndex() uint64 {
+	if x != nil {
+		return x.PurgeIndex
+	}
+	return 0
+}
+
+func (x *GlobalRecord) GetPrunedPurgeIndex() uint64 {
+	if x != nil {
+		return x.PrunedPurgeIndex
+	}
+	return 0
+}
+
+// The flags of one storage node.
+type MemberSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	RetentionNs   int64                  `protobuf:"varint,2,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
+	LeaseTtlNs    int64                  `protobuf:"varint,3,opt,name=lease_ttl_ns,json=leaseTtlNs,proto3" json:"lease_ttl_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberSettings) Reset() {
+	*x = MemberSettings{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberSettings) ProtoMessage() {}
+
+func (x *MemberSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberSettings.ProtoReflect.Descriptor instead.
+func (*MemberSettings) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberSettings) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *MemberSettings) GetRetentionNs() int64 {
+	if x != nil {
+		return x.RetentionNs
+	}
+	return 0
+}
+
+func (x *MemberSettings) GetLeaseTtlNs() int64 {
+	if x != nil {
+		return x.LeaseTtlNs
+	}
+	return 0
+}
+
 // The sums over a set of entries, or the difference between two such sums.
 type Totals struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -209,14 +392,16 @@ type Totals struct {
 	EntryCount int64                  `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	TotalBytes int64                  `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// The number of rows that were written.
-	ChangeCount   int64 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	ChangeCount int64 `protobuf:"varint,4,opt,name=change_count,json=changeCount,proto3" json:"change_count,omitempty"`
+	// Since version 2. It covers the changes since the cluster got its digest key. It must never reach a run.
+	KeyedSum      []byte `protobuf:"bytes,5,opt,name=keyed_sum,json=keyedSum,proto3" json:"keyed_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +413,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +426,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Totals) GetDigest() []byte {
@@ -272,6 +457,75 @@ func (x *Totals) GetChangeCount() int64 {
 	return 0
 }
 
+func (x *Totals) GetKeyedSum() []byte {
+	if x != nil {
+		return x.KeyedSum
+	}
+	return nil
+}
+
+// A generation whose rows and chunks a fork inherits. Since version 2.
+type BaseReference struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation  uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The generation's change_count, which bounds the rows that it has of its own.
+	RowCount      int64 `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BaseReference) Reset() {
+	*x = BaseReference{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BaseReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BaseReference) ProtoMessage() {}
+
+func (x *BaseReference) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BaseReference.ProtoReflect.Descriptor instead.
+func (*BaseReference) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BaseReference) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *BaseReference) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *BaseReference) GetRowCount() int64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
 type StageReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -282,7 +536,7 @@ type StageReference struct {
 
 func (x *StageReference) Reset() {
 	*x = StageReference{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +548,7 @@ func (x *StageReference) String() string {
 func (*StageReference) ProtoMessage() {}
 
 func (x *StageReference) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +561,7 @@ func (x *StageReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReference.ProtoReflect.Descriptor instead.
 func (*StageReference) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageReference) GetId() []byte {
@@ -347,14 +601,39 @@ type WorkspaceRecord struct {
 	// The log index of the last event that could make something collectable.
 	GarbageIndex uint64 `protobuf:"varint,14,opt,name=garbage_index,json=garbageIndex,proto3" json:"garbage_index,omitempty"`
 	// The workspace's position in the collection queue, if it has one.
-	QueuedClock   *int64 `protobuf:"varint,15,opt,name=queued_clock,json=queuedClock,proto3,oneof" json:"queued_clock,omitempty"`
+	QueuedClock *int64 `protobuf:"varint,15,opt,name=queued_clock,json=queuedClock,proto3,oneof" json:"queued_clock,omitempty"`
+	// Since version 2. totals.keyed_sum covers every entry.
+	HasKeyedSum bool `protobuf:"varint,16,opt,name=has_keyed_sum,json=hasKeyedSum,proto3" json:"has_keyed_sum,omitempty"`
+	// Since version 2. The wall time of the deletion.
+	DeletedNs int64 `protobuf:"varint,17,opt,name=deleted_ns,json=deletedNs,proto3" json:"deleted_ns,omitempty"`
+	// Since version 2. Generations ascend and times descend.
+	OutputMarks []*OutputMark `protobuf:"bytes,30,rep,name=output_marks,json=outputMarks,proto3" json:"output_marks,omitempty"`
+	// Since version 2, like the following fields. Nearest first, and immutable.
+	Bases []*BaseReference `protobuf:"bytes,31,rep,name=bases,proto3" json:"bases,omitempty"`
+	// The number of workspaces that list this one in bases.
+	BasePinCount int64 `protobuf:"varint,32,opt,name=base_pin_count,json=basePinCount,proto3" json:"base_pin_count,omitempty"`
+	// As in WorkspaceInfo.
+	RootId []byte `protobuf:"bytes,33,opt,name=root_id,json=rootId,proto3" json:"root_id,omitempty"`
+	// As in WorkspaceInfo.
+	MaxBytes int64 `protobuf:"varint,50,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The size of its own packs and inline chunks. It is complete if has_keyed_sum is set.
+	StoredBytes int64 `protobuf:"varint,51,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The generations below this one were purged. Those that are still stored are only for forks.
+	PurgedBefore uint64 `protobuf:"varint,52,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
+	// The layers of its source that a fork copied instead of inheriting them.
+	CopiedLayers []*BaseReference `protobuf:"bytes,53,rep,name=copied_layers,json=copiedLayers,proto3" json:"copied_layers,omitempty"`
+	// Set with WORKSPACE_STATUS_CHECKPOINT.
+	Checkpoint *CheckpointRecord `protobuf:"bytes,60,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// For a live fork with a TTL: when it is deleted, on the log clock and as an estimate of the wall time.
+	ExpiryClock   int64 `protobuf:"varint,61,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
+	ExpiresNs     int64 `protobuf:"varint,62,opt,name=expires_ns,json=expiresNs,proto3" json:"expires_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkspaceRecord) Reset() {
 	*x = WorkspaceRecord{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +645,7 @@ func (x *WorkspaceRecord) String() string {
 func (*WorkspaceRecord) ProtoMessage() {}
 
 func (x *WorkspaceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +658,7 @@ func (x *WorkspaceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkspaceRecord.ProtoReflect.Descriptor instead.
 func (*WorkspaceRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkspaceRecord) GetId() []byte {
@@ -487,6 +766,97 @@ func (x *WorkspaceRecord) GetQueuedClock() int64 {
 	return 0
 }
 
+func (x *WorkspaceRecord) GetHasKeyedSum() bool {
+	if x != nil {
+		return x.HasKeyedSum
+	}
+	return false
+}
+
+func (x *WorkspaceRecord) GetDeletedNs() int64 {
+	if x != nil {
+		return x.DeletedNs
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetOutputMarks() []*OutputMark {
+	if x != nil {
+		return x.OutputMarks
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetBases() []*BaseReference {
+	if x != nil {
+		return x.Bases
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetBasePinCount() int64 {
+	if x != nil {
+		return x.BasePinCount
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetRootId() []byte {
+	if x != nil {
+		return x.RootId
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetPurgedBefore() uint64 {
+	if x != nil {
+		return x.PurgedBefore
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetCopiedLayers() []*BaseReference {
+	if x != nil {
+		return x.CopiedLayers
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetCheckpoint() *CheckpointRecord {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *WorkspaceRecord) GetExpiryClock() int64 {
+	if x != nil {
+		return x.ExpiryClock
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetExpiresNs() int64 {
+	if x != nil {
+		return x.ExpiresNs
+	}
+	return 0
+}
+
 // What commits have added since the last compaction.
 type CompactionDebt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +869,7 @@ type CompactionDebt struct {
 
 func (x *CompactionDebt) Reset() {
 	*x = CompactionDebt{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +881,7 @@ func (x *CompactionDebt) String() string {
 func (*CompactionDebt) ProtoMessage() {}
 
 func (x *CompactionDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +894,7 @@ func (x *CompactionDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactionDebt.ProtoReflect.Descriptor instead.
 func (*CompactionDebt) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompactionDebt) GetInlineCount() int64 {
@@ -559,14 +929,18 @@ type GenerationRecord struct {
 	// The changed paths, each followed by NUL. Generation 1 and staged generations have none here.
 	Paths []byte `protobuf:"bytes,5,opt,name=paths,proto3" json:"paths,omitempty"`
 	// For a staged generation, the stage whose change lists hold the paths.
-	StageNumber   uint64 `protobuf:"varint,6,opt,name=stage_number,json=stageNumber,proto3" json:"stage_number,omitempty"`
+	StageNumber uint64 `protobuf:"varint,6,opt,name=stage_number,json=stageNumber,proto3" json:"stage_number,omitempty"`
+	// Since version 2. The keyed digest, if CompleteKeyedSum added it after info was published.
+	LateKeyedDigest []byte `protobuf:"bytes,7,opt,name=late_keyed_digest,json=lateKeyedDigest,proto3" json:"late_keyed_digest,omitempty"`
+	// Since version 2. The keyed sum of all entries, if it is known. It must never reach a run.
+	KeyedSum      []byte `protobuf:"bytes,8,opt,name=keyed_sum,json=keyedSum,proto3" json:"keyed_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
 	*x = GenerationRecord{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +952,7 @@ func (x *GenerationRecord) String() string {
 func (*GenerationRecord) ProtoMessage() {}
 
 func (x *GenerationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +965,7 @@ func (x *GenerationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRecord.ProtoReflect.Descriptor instead.
 func (*GenerationRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GenerationRecord) GetInfo() *GenerationInfo {
@@ -636,6 +1010,20 @@ func (x *GenerationRecord) GetStageNumber() uint64 {
 	return 0
 }
 
+func (x *GenerationRecord) GetLateKeyedDigest() []byte {
+	if x != nil {
+		return x.LateKeyedDigest
+	}
+	return nil
+}
+
+func (x *GenerationRecord) GetKeyedSum() []byte {
+	if x != nil {
+		return x.KeyedSum
+	}
+	return nil
+}
+
 // One version of one path.
 type RowRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -645,14 +1033,22 @@ type RowRecord struct {
 	// The newest earlier generation in which a different writer changed the path.
 	OtherGeneration uint64 `protobuf:"varint,3,opt,name=other_generation,json=otherGeneration,proto3" json:"other_generation,omitempty"`
 	// A staged row that changes nothing. It exists so that a commit to the path marks the stage.
-	IsGuard       bool `protobuf:"varint,4,opt,name=is_guard,json=isGuard,proto3" json:"is_guard,omitempty"`
+	IsGuard bool `protobuf:"varint,4,opt,name=is_guard,json=isGuard,proto3" json:"is_guard,omitempty"`
+	// Since version 2. If set, the row changes only the modification time. This is then the generation that last
+	// changed the content, writer and other_generation describe that change, and time_writer wrote this row.
+	ContentGeneration uint64 `protobuf:"varint,10,opt,name=content_generation,json=contentGeneration,proto3" json:"content_generation,omitempty"`
+	TimeWriter        uint64 `protobuf:"varint,11,opt,name=time_writer,json=timeWriter,proto3" json:"time_writer,omitempty"`
+	// Since version 2. A staged time row that is also a guard: its stage creates the directory, which another commit created first.
+	GuardsContent bool `protobuf:"varint,12,opt,name=guards_content,json=guardsContent,proto3" json:"guards_content,omitempty"`
+	// Since version 2. A commit's row keeps this for watch, because the replaced row can be collected.
+	Replaced      ReplacedEntry `protobuf:"varint,13,opt,name=replaced,proto3,enum=snapws.v1.ReplacedEntry" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowRecord) Reset() {
 	*x = RowRecord{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +1060,7 @@ func (x *RowRecord) String() string {
 func (*RowRecord) ProtoMessage() {}
 
 func (x *RowRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +1073,7 @@ func (x *RowRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowRecord.ProtoReflect.Descriptor instead.
 func (*RowRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowRecord) GetEntry() *Entry {
@@ -708,10 +1104,39 @@ func (x *RowRecord) GetIsGuard() bool {
 	return false
 }
 
+func (x *RowRecord) GetContentGeneration() uint64 {
+	if x != nil {
+		return x.ContentGeneration
+	}
+	return 0
+}
+
+func (x *RowRecord) GetTimeWriter() uint64 {
+	if x != nil {
+		return x.TimeWriter
+	}
+	return 0
+}
+
+func (x *RowRecord) GetGuardsContent() bool {
+	if x != nil {
+		return x.GuardsContent
+	}
+	return false
+}
+
+func (x *RowRecord) GetReplaced() ReplacedEntry {
+	if x != nil {
+		return x.Replaced
+	}
+	return ReplacedEntry_REPLACED_ENTRY_OTHER_CONTENT
+}
+
 // The descendants of one directory.
 type SummaryRecord struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	ChildCount int64                  `protobuf:"varint,1,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the inherited children, so it can be negative.
+	ChildCount int64 `protobuf:"varint,1,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
 	// The last change of a descendant, and the last one by a different writer.
 	Generation      uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Writer          uint64 `protobuf:"varint,3,opt,name=writer,proto3" json:"writer,omitempty"`
@@ -720,13 +1145,18 @@ type SummaryRecord struct {
 	PendingStage       uint64 `protobuf:"varint,5,opt,name=pending_stage,json=pendingStage,proto3" json:"pending_stage,omitempty"`
 	PendingChildCount  int64  `protobuf:"zigzag64,6,opt,name=pending_child_count,json=pendingChildCount,proto3" json:"pending_child_count,omitempty"`
 	PendingChangeCount int64  `protobuf:"varint,7,opt,name=pending_change_count,json=pendingChangeCount,proto3" json:"pending_change_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 2. The last commit that replaced the directory.
+	ReplacedGeneration uint64 `protobuf:"varint,8,opt,name=replaced_generation,json=replacedGeneration,proto3" json:"replaced_generation,omitempty"`
+	ReplacedWriter     uint64 `protobuf:"varint,9,opt,name=replaced_writer,json=replacedWriter,proto3" json:"replaced_writer,omitempty"`
+	// Since version 2. Unset until a delta needs it.
+	InheritedChildren *InheritedChildren `protobuf:"bytes,10,opt,name=inherited_children,json=inheritedChildren,proto3" json:"inherited_children,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SummaryRecord) Reset() {
 	*x = SummaryRecord{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +1168,7 @@ func (x *SummaryRecord) String() string {
 func (*SummaryRecord) ProtoMessage() {}
 
 func (x *SummaryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1181,7 @@ func (x *SummaryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryRecord.ProtoReflect.Descriptor instead.
 func (*SummaryRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SummaryRecord) GetChildCount() int64 {
@@ -803,18 +1233,95 @@ func (x *SummaryRecord) GetPendingChangeCount() int64 {
 	return 0
 }
 
+func (x *SummaryRecord) GetReplacedGeneration() uint64 {
+	if x != nil {
+		return x.ReplacedGeneration
+	}
+	return 0
+}
+
+func (x *SummaryRecord) GetReplacedWriter() uint64 {
+	if x != nil {
+		return x.ReplacedWriter
+	}
+	return 0
+}
+
+func (x *SummaryRecord) GetInheritedChildren() *InheritedChildren {
+	if x != nil {
+		return x.InheritedChildren
+	}
+	return nil
+}
+
+// The children that a directory has in the bases of its workspace.
+type InheritedChildren struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The first path that is not counted yet. Empty once the count is complete.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedChildren) Reset() {
+	*x = InheritedChildren{}
+	mi := &file_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedChildren) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedChildren) ProtoMessage() {}
+
+func (x *InheritedChildren) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedChildren.ProtoReflect.Descriptor instead.
+func (*InheritedChildren) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *InheritedChildren) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *InheritedChildren) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 // Makes the rows and pending summaries of a stage part of a generation.
 type PublicationRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Writer        uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Writer     uint64                 `protobuf:"varint,2,opt,name=writer,proto3" json:"writer,omitempty"`
+	// Since version 2. As in the writer's MountRecord.
+	Inherited     []*InheritedCommits `protobuf:"bytes,3,rep,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublicationRecord) Reset() {
 	*x = PublicationRecord{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1333,7 @@ func (x *PublicationRecord) String() string {
 func (*PublicationRecord) ProtoMessage() {}
 
 func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1346,7 @@ func (x *PublicationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationRecord.ProtoReflect.Descriptor instead.
 func (*PublicationRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublicationRecord) GetGeneration() uint64 {
@@ -856,6 +1363,13 @@ func (x *PublicationRecord) GetWriter() uint64 {
 	return 0
 }
 
+func (x *PublicationRecord) GetInherited() []*InheritedCommits {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
 // What the batches of a delta have done so far.
 type DeltaProgress struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -863,13 +1377,21 @@ type DeltaProgress struct {
 	Conflicts []*Conflict            `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Removed directories whose descendants may still follow, outermost first.
 	RemovedDirectories [][]byte `protobuf:"bytes,3,rep,name=removed_directories,json=removedDirectories,proto3" json:"removed_directories,omitempty"`
+	// Since version 2, like the following fields.
+	Omissions *Omissions `protobuf:"bytes,10,opt,name=omissions,proto3" json:"omissions,omitempty"`
+	// The delta has a change that storage may omit.
+	HasOptionalChanges bool `protobuf:"varint,11,opt,name=has_optional_changes,json=hasOptionalChanges,proto3" json:"has_optional_changes,omitempty"`
+	// Rows with CHANGE_ROLE_REGENERABLE or CHANGE_ROLE_OUTPUT were written with their own times, of which this is the newest.
+	HasRegenerableRows bool   `protobuf:"varint,12,opt,name=has_regenerable_rows,json=hasRegenerableRows,proto3" json:"has_regenerable_rows,omitempty"`
+	HasOutputRows      bool   `protobuf:"varint,13,opt,name=has_output_rows,json=hasOutputRows,proto3" json:"has_output_rows,omitempty"`
+	NewestOutputNs     *int64 `protobuf:"zigzag64,14,opt,name=newest_output_ns,json=newestOutputNs,proto3,oneof" json:"newest_output_ns,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeltaProgress) Reset() {
 	*x = DeltaProgress{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1403,7 @@ func (x *DeltaProgress) String() string {
 func (*DeltaProgress) ProtoMessage() {}
 
 func (x *DeltaProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1416,7 @@ func (x *DeltaProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaProgress.ProtoReflect.Descriptor instead.
 func (*DeltaProgress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeltaProgress) GetTotals() *Totals {
@@ -918,6 +1440,41 @@ func (x *DeltaProgress) GetRemovedDirectories() [][]byte {
 	return nil
 }
 
+func (x *DeltaProgress) GetOmissions() *Omissions {
+	if x != nil {
+		return x.Omissions
+	}
+	return nil
+}
+
+func (x *DeltaProgress) GetHasOptionalChanges() bool {
+	if x != nil {
+		return x.HasOptionalChanges
+	}
+	return false
+}
+
+func (x *DeltaProgress) GetHasRegenerableRows() bool {
+	if x != nil {
+		return x.HasRegenerableRows
+	}
+	return false
+}
+
+func (x *DeltaProgress) GetHasOutputRows() bool {
+	if x != nil {
+		return x.HasOutputRows
+	}
+	return false
+}
+
+func (x *DeltaProgress) GetNewestOutputNs() int64 {
+	if x != nil && x.NewestOutputNs != nil {
+		return *x.NewestOutputNs
+	}
+	return 0
+}
+
 type StageRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -937,13 +1494,15 @@ type StageRecord struct {
 	Progress           *DeltaProgress `protobuf:"bytes,12,opt,name=progress,proto3" json:"progress,omitempty"`
 	Fork               *ForkProgress  `protobuf:"bytes,13,opt,name=fork,proto3" json:"fork,omitempty"`
 	HasInlineChunks    bool           `protobuf:"varint,14,opt,name=has_inline_chunks,json=hasInlineChunks,proto3" json:"has_inline_chunks,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 2. Set for an import whose changes apply to a generation of another workspace.
+	Parent        *ForkProgress `protobuf:"bytes,15,opt,name=parent,proto3" json:"parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StageRecord) Reset() {
 	*x = StageRecord{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1514,7 @@ func (x *StageRecord) String() string {
 func (*StageRecord) ProtoMessage() {}
 
 func (x *StageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1527,7 @@ func (x *StageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRecord.ProtoReflect.Descriptor instead.
 func (*StageRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageRecord) GetId() []byte {
@@ -1069,6 +1628,13 @@ func (x *StageRecord) GetHasInlineChunks() bool {
 	return false
 }
 
+func (x *StageRecord) GetParent() *ForkProgress {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
 type ForkProgress struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SourceId   []byte                 `protobuf:"bytes,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
@@ -1078,13 +1644,15 @@ type ForkProgress struct {
 	Cursor []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The source's epoch when the packs before cursor were listed.
 	CompactionEpoch uint64 `protobuf:"varint,5,opt,name=compaction_epoch,json=compactionEpoch,proto3" json:"compaction_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 2. Whose chunks are being copied: 0 for the source, and 1 for its first base.
+	LayerIndex    uint32 `protobuf:"varint,6,opt,name=layer_index,json=layerIndex,proto3" json:"layer_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForkProgress) Reset() {
 	*x = ForkProgress{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1664,7 @@ func (x *ForkProgress) String() string {
 func (*ForkProgress) ProtoMessage() {}
 
 func (x *ForkProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1677,7 @@ func (x *ForkProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkProgress.ProtoReflect.Descriptor instead.
 func (*ForkProgress) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForkProgress) GetSourceId() []byte {
@@ -1147,6 +1715,13 @@ func (x *ForkProgress) GetCompactionEpoch() uint64 {
 	return 0
 }
 
+func (x *ForkProgress) GetLayerIndex() uint32 {
+	if x != nil {
+		return x.LayerIndex
+	}
+	return 0
+}
+
 type MountRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1157,13 +1732,17 @@ type MountRecord struct {
 	SourceGeneration uint64                 `protobuf:"varint,6,opt,name=source_generation,json=sourceGeneration,proto3" json:"source_generation,omitempty"`
 	OpenedNs         int64                  `protobuf:"varint,7,opt,name=opened_ns,json=openedNs,proto3" json:"opened_ns,omitempty"`
 	Labels           map[string]string      `protobuf:"bytes,8,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since version 2. The last generation that the mount committed.
+	LastGeneration uint64 `protobuf:"varint,9,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
+	// Since version 2. From the checkpoint that the mount resumes.
+	Inherited     []*InheritedCommits `protobuf:"bytes,15,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MountRecord) Reset() {
 	*x = MountRecord{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1754,7 @@ func (x *MountRecord) String() string {
 func (*MountRecord) ProtoMessage() {}
 
 func (x *MountRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1767,7 @@ func (x *MountRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountRecord.ProtoReflect.Descriptor instead.
 func (*MountRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MountRecord) GetId() []byte {
@@ -1247,20 +1826,36 @@ func (x *MountRecord) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *MountRecord) GetLastGeneration() uint64 {
+	if x != nil {
+		return x.LastGeneration
+	}
+	return 0
+}
+
+func (x *MountRecord) GetInherited() []*InheritedCommits {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
 type SessionRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RenewedClock int64                  `protobuf:"varint,1,opt,name=renewed_clock,json=renewedClock,proto3" json:"renewed_clock,omitempty"`
 	// When the lease last expired.
 	ExpiredClock int64 `protobuf:"varint,2,opt,name=expired_clock,json=expiredClock,proto3" json:"expired_clock,omitempty"`
 	// The lease has expired, and all mounts and stages are released.
-	IsReleased    bool `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	IsReleased bool `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	// Since version 2. From the last renewal.
+	Erasure       *ErasureProgress `protobuf:"bytes,4,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionRecord) Reset() {
 	*x = SessionRecord{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1867,7 @@ func (x *SessionRecord) String() string {
 func (*SessionRecord) ProtoMessage() {}
 
 func (x *SessionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1880,7 @@ func (x *SessionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionRecord.ProtoReflect.Descriptor instead.
 func (*SessionRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SessionRecord) GetRenewedClock() int64 {
@@ -1309,6 +1904,13 @@ func (x *SessionRecord) GetIsReleased() bool {
 	return false
 }
 
+func (x *SessionRecord) GetErasure() *ErasureProgress {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
 // A session has received its results up to observed_index, except those of unresolved_ids.
 type AcknowledgementRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1320,7 +1922,7 @@ type AcknowledgementRecord struct {
 
 func (x *AcknowledgementRecord) Reset() {
 	*x = AcknowledgementRecord{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1934,7 @@ func (x *AcknowledgementRecord) String() string {
 func (*AcknowledgementRecord) ProtoMessage() {}
 
 func (x *AcknowledgementRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1947,7 @@ func (x *AcknowledgementRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgementRecord.ProtoReflect.Descriptor instead.
 func (*AcknowledgementRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AcknowledgementRecord) GetObservedIndex() uint64 {
@@ -1374,7 +1976,7 @@ type ResultRecord struct {
 
 func (x *ResultRecord) Reset() {
 	*x = ResultRecord{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1988,7 @@ func (x *ResultRecord) String() string {
 func (*ResultRecord) ProtoMessage() {}
 
 func (x *ResultRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +2001,7 @@ func (x *ResultRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRecord.ProtoReflect.Descriptor instead.
 func (*ResultRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResultRecord) GetOperationHash() []byte {
@@ -1427,7 +2029,7 @@ type PackRecord struct {
 
 func (x *PackRecord) Reset() {
 	*x = PackRecord{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +2041,7 @@ func (x *PackRecord) String() string {
 func (*PackRecord) ProtoMessage() {}
 
 func (x *PackRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +2054,7 @@ func (x *PackRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackRecord.ProtoReflect.Descriptor instead.
 func (*PackRecord) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PackRecord) GetPack() *Pack {
@@ -1469,28 +2071,193 @@ func (x *PackRecord) GetReferenceCount() int64 {
 	return 0
 }
 
+// Omissions is what storage did not write as a commit sent it. Since version 2.
+type Omissions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every change with CHANGE_ROLE_REGENERABLE was omitted.
+	OmitsRegenerable bool `protobuf:"varint,1,opt,name=omits_regenerable,json=omitsRegenerable,proto3" json:"omits_regenerable,omitempty"`
+	// Every change with CHANGE_ROLE_OUTPUT was backdated, or omitted if it is a change of time alone.
+	BackdatesOutputs bool `protobuf:"varint,2,opt,name=backdates_outputs,json=backdatesOutputs,proto3" json:"backdates_outputs,omitempty"`
+	// The first files whose time was omitted because another commit changed them.
+	TimePaths [][]byte `protobuf:"bytes,3,rep,name=time_paths,json=timePaths,proto3" json:"time_paths,omitempty"`
+	// Nothing was left to write, so the commit made no generation. The result has the head.
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omissions) Reset() {
+	*x = Omissions{}
+	mi := &file_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omissions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omissions) ProtoMessage() {}
+
+func (x *Omissions) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omissions.ProtoReflect.Descriptor instead.
+func (*Omissions) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Omissions) GetOmitsRegenerable() bool {
+	if x != nil {
+		return x.OmitsRegenerable
+	}
+	return false
+}
+
+func (x *Omissions) GetBackdatesOutputs() bool {
+	if x != nil {
+		return x.BackdatesOutputs
+	}
+	return false
+}
+
+func (x *Omissions) GetTimePaths() [][]byte {
+	if x != nil {
+		return x.TimePaths
+	}
+	return nil
+}
+
+func (x *Omissions) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+// OutputMark is the newest modification time of the build outputs that a generation or a later one saved. Since version 2.
+type OutputMark struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	ModifiedNs int64                  `protobuf:"zigzag64,2,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"`
+	// As in SummaryRecord.
+	Writer          uint64 `protobuf:"varint,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	OtherGeneration uint64 `protobuf:"varint,4,opt,name=other_generation,json=otherGeneration,proto3" json:"other_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *OutputMark) Reset() {
+	*x = OutputMark{}
+	mi := &file_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputMark) ProtoMessage() {}
+
+func (x *OutputMark) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputMark.ProtoReflect.Descriptor instead.
+func (*OutputMark) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OutputMark) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *OutputMark) GetModifiedNs() int64 {
+	if x != nil {
+		return x.ModifiedNs
+	}
+	return 0
+}
+
+func (x *OutputMark) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *OutputMark) GetOtherGeneration() uint64 {
+	if x != nil {
+		return x.OtherGeneration
+	}
+	return 0
+}
+
 var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\fcommon.proto\"\xa6\x01\n" +
+	"\vstate.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\"\xcc\x03\n" +
 	"\fGlobalRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x03R\x05clock\x12!\n" +
 	"\fretention_ns\x18\x04 \x01(\x03R\vretentionNs\x12 \n" +
 	"\flease_ttl_ns\x18\x05 \x01(\x03R\n" +
-	"leaseTtlNs\"\x85\x01\n" +
+	"leaseTtlNs\x12B\n" +
+	"\x0fmember_settings\x18\x06 \x03(\v2\x19.snapws.v1.MemberSettingsR\x0ememberSettings\x12\x1d\n" +
+	"\n" +
+	"digest_key\x18\a \x01(\fR\tdigestKey\x12(\n" +
+	"\x10digest_key_index\x18\b \x01(\x04R\x0edigestKeyIndex\x12'\n" +
+	"\x0fhas_revocations\x18\x0f \x01(\bR\x0ehasRevocations\x12\x1f\n" +
+	"\vfence_index\x18\t \x01(\x04R\n" +
+	"fenceIndex\x12\x1f\n" +
+	"\vpurge_index\x18\x14 \x01(\x04R\n" +
+	"purgeIndex\x12,\n" +
+	"\x12pruned_purge_index\x18\x15 \x01(\x04R\x10prunedPurgeIndex\"r\n" +
+	"\x0eMemberSettings\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12!\n" +
+	"\fretention_ns\x18\x02 \x01(\x03R\vretentionNs\x12 \n" +
+	"\flease_ttl_ns\x18\x03 \x01(\x03R\n" +
+	"leaseTtlNs\"\xa2\x01\n" +
 	"\x06Totals\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x03R\n" +
 	"entryCount\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x03R\n" +
 	"totalBytes\x12!\n" +
-	"\fchange_count\x18\x04 \x01(\x03R\vchangeCount\"8\n" +
+	"\fchange_count\x18\x04 \x01(\x03R\vchangeCount\x12\x1b\n" +
+	"\tkeyed_sum\x18\x05 \x01(\fR\bkeyedSum\"o\n" +
+	"\rBaseReference\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1b\n" +
+	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xfd\x04\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x8c\t\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -1507,26 +2274,51 @@ const file_state_proto_rawDesc = "" +
 	"\x04debt\x18\f \x01(\v2\x19.snapws.v1.CompactionDebtR\x04debt\x12(\n" +
 	"\rgarbage_clock\x18\r \x01(\x03H\x00R\fgarbageClock\x88\x01\x01\x12#\n" +
 	"\rgarbage_index\x18\x0e \x01(\x04R\fgarbageIndex\x12&\n" +
-	"\fqueued_clock\x18\x0f \x01(\x03H\x01R\vqueuedClock\x88\x01\x01B\x10\n" +
+	"\fqueued_clock\x18\x0f \x01(\x03H\x01R\vqueuedClock\x88\x01\x01\x12\"\n" +
+	"\rhas_keyed_sum\x18\x10 \x01(\bR\vhasKeyedSum\x12\x1d\n" +
+	"\n" +
+	"deleted_ns\x18\x11 \x01(\x03R\tdeletedNs\x128\n" +
+	"\foutput_marks\x18\x1e \x03(\v2\x15.snapws.v1.OutputMarkR\voutputMarks\x12.\n" +
+	"\x05bases\x18\x1f \x03(\v2\x18.snapws.v1.BaseReferenceR\x05bases\x12$\n" +
+	"\x0ebase_pin_count\x18  \x01(\x03R\fbasePinCount\x12\x17\n" +
+	"\aroot_id\x18! \x01(\fR\x06rootId\x12\x1b\n" +
+	"\tmax_bytes\x182 \x01(\x03R\bmaxBytes\x12!\n" +
+	"\fstored_bytes\x183 \x01(\x03R\vstoredBytes\x12#\n" +
+	"\rpurged_before\x184 \x01(\x04R\fpurgedBefore\x12=\n" +
+	"\rcopied_layers\x185 \x03(\v2\x18.snapws.v1.BaseReferenceR\fcopiedLayers\x12;\n" +
+	"\n" +
+	"checkpoint\x18< \x01(\v2\x1b.snapws.v1.CheckpointRecordR\n" +
+	"checkpoint\x12!\n" +
+	"\fexpiry_clock\x18= \x01(\x03R\vexpiryClock\x12\x1d\n" +
+	"\n" +
+	"expires_ns\x18> \x01(\x03R\texpiresNsB\x10\n" +
 	"\x0e_garbage_clockB\x0f\n" +
 	"\r_queued_clock\"u\n" +
 	"\x0eCompactionDebt\x12!\n" +
 	"\finline_count\x18\x01 \x01(\x03R\vinlineCount\x12!\n" +
 	"\finline_bytes\x18\x02 \x01(\x03R\vinlineBytes\x12\x1d\n" +
 	"\n" +
-	"pack_count\x18\x03 \x01(\x03R\tpackCount\"\xce\x01\n" +
+	"pack_count\x18\x03 \x01(\x03R\tpackCount\"\x97\x02\n" +
 	"\x10GenerationRecord\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x19\n" +
 	"\bmount_id\x18\x03 \x01(\fR\amountId\x12!\n" +
 	"\fchange_count\x18\x04 \x01(\x03R\vchangeCount\x12\x14\n" +
 	"\x05paths\x18\x05 \x01(\fR\x05paths\x12!\n" +
-	"\fstage_number\x18\x06 \x01(\x04R\vstageNumber\"\x91\x01\n" +
+	"\fstage_number\x18\x06 \x01(\x04R\vstageNumber\x12*\n" +
+	"\x11late_keyed_digest\x18\a \x01(\fR\x0flateKeyedDigest\x12\x1b\n" +
+	"\tkeyed_sum\x18\b \x01(\fR\bkeyedSum\"\xbe\x02\n" +
 	"\tRowRecord\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12)\n" +
 	"\x10other_generation\x18\x03 \x01(\x04R\x0fotherGeneration\x12\x19\n" +
-	"\bis_guard\x18\x04 \x01(\bR\aisGuard\"\x9a\x02\n" +
+	"\bis_guard\x18\x04 \x01(\bR\aisGuard\x12-\n" +
+	"\x12content_generation\x18\n" +
+	" \x01(\x04R\x11contentGeneration\x12\x1f\n" +
+	"\vtime_writer\x18\v \x01(\x04R\n" +
+	"timeWriter\x12%\n" +
+	"\x0eguards_content\x18\f \x01(\bR\rguardsContent\x124\n" +
+	"\breplaced\x18\r \x01(\x0e2\x18.snapws.v1.ReplacedEntryR\breplaced\"\xc1\x03\n" +
 	"\rSummaryRecord\x12\x1f\n" +
 	"\vchild_count\x18\x01 \x01(\x03R\n" +
 	"childCount\x12\x1e\n" +
@@ -1537,16 +2329,31 @@ const file_state_proto_rawDesc = "" +
 	"\x10other_generation\x18\x04 \x01(\x04R\x0fotherGeneration\x12#\n" +
 	"\rpending_stage\x18\x05 \x01(\x04R\fpendingStage\x12.\n" +
 	"\x13pending_child_count\x18\x06 \x01(\x12R\x11pendingChildCount\x120\n" +
-	"\x14pending_change_count\x18\a \x01(\x03R\x12pendingChangeCount\"K\n" +
+	"\x14pending_change_count\x18\a \x01(\x03R\x12pendingChangeCount\x12/\n" +
+	"\x13replaced_generation\x18\b \x01(\x04R\x12replacedGeneration\x12'\n" +
+	"\x0freplaced_writer\x18\t \x01(\x04R\x0ereplacedWriter\x12K\n" +
+	"\x12inherited_children\x18\n" +
+	" \x01(\v2\x1c.snapws.v1.InheritedChildrenR\x11inheritedChildren\"A\n" +
+	"\x11InheritedChildren\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x86\x01\n" +
 	"\x11PublicationRecord\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06writer\x18\x02 \x01(\x04R\x06writer\"\x9e\x01\n" +
+	"\x06writer\x18\x02 \x01(\x04R\x06writer\x129\n" +
+	"\tinherited\x18\x03 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\"\xa2\x03\n" +
 	"\rDeltaProgress\x12)\n" +
 	"\x06totals\x18\x01 \x01(\v2\x11.snapws.v1.TotalsR\x06totals\x121\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12/\n" +
-	"\x13removed_directories\x18\x03 \x03(\fR\x12removedDirectories\"\xeb\x03\n" +
+	"\x13removed_directories\x18\x03 \x03(\fR\x12removedDirectories\x122\n" +
+	"\tomissions\x18\n" +
+	" \x01(\v2\x14.snapws.v1.OmissionsR\tomissions\x120\n" +
+	"\x14has_optional_changes\x18\v \x01(\bR\x12hasOptionalChanges\x120\n" +
+	"\x14has_regenerable_rows\x18\f \x01(\bR\x12hasRegenerableRows\x12&\n" +
+	"\x0fhas_output_rows\x18\r \x01(\bR\rhasOutputRows\x12-\n" +
+	"\x10newest_output_ns\x18\x0e \x01(\x12H\x00R\x0enewestOutputNs\x88\x01\x01B\x13\n" +
+	"\x11_newest_output_ns\"\x9c\x04\n" +
 	"\vStageRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -1564,7 +2371,8 @@ const file_state_proto_rawDesc = "" +
 	"\x14prepared_batch_count\x18\v \x01(\rR\x12preparedBatchCount\x124\n" +
 	"\bprogress\x18\f \x01(\v2\x18.snapws.v1.DeltaProgressR\bprogress\x12+\n" +
 	"\x04fork\x18\r \x01(\v2\x17.snapws.v1.ForkProgressR\x04fork\x12*\n" +
-	"\x11has_inline_chunks\x18\x0e \x01(\bR\x0fhasInlineChunks\"\xba\x01\n" +
+	"\x11has_inline_chunks\x18\x0e \x01(\bR\x0fhasInlineChunks\x12/\n" +
+	"\x06parent\x18\x0f \x01(\v2\x17.snapws.v1.ForkProgressR\x06parent\"\xdb\x01\n" +
 	"\fForkProgress\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\fR\bsourceId\x12\x1e\n" +
 	"\n" +
@@ -1572,7 +2380,9 @@ const file_state_proto_rawDesc = "" +
 	"generation\x12*\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x14.snapws.v1.ForkPhaseR\x05phase\x12\x16\n" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12)\n" +
-	"\x10compaction_epoch\x18\x05 \x01(\x04R\x0fcompactionEpoch\"\xd3\x02\n" +
+	"\x10compaction_epoch\x18\x05 \x01(\x04R\x0fcompactionEpoch\x12\x1f\n" +
+	"\vlayer_index\x18\x06 \x01(\rR\n" +
+	"layerIndex\"\xb7\x03\n" +
 	"\vMountRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x18\n" +
@@ -1583,15 +2393,18 @@ const file_state_proto_rawDesc = "" +
 	"generation\x12+\n" +
 	"\x11source_generation\x18\x06 \x01(\x04R\x10sourceGeneration\x12\x1b\n" +
 	"\topened_ns\x18\a \x01(\x03R\bopenedNs\x12:\n" +
-	"\x06labels\x18\b \x03(\v2\".snapws.v1.MountRecord.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\b \x03(\v2\".snapws.v1.MountRecord.LabelsEntryR\x06labels\x12'\n" +
+	"\x0flast_generation\x18\t \x01(\x04R\x0elastGeneration\x129\n" +
+	"\tinherited\x18\x0f \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"z\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
 	"\rSessionRecord\x12#\n" +
 	"\rrenewed_clock\x18\x01 \x01(\x03R\frenewedClock\x12#\n" +
 	"\rexpired_clock\x18\x02 \x01(\x03R\fexpiredClock\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
-	"isReleased\"e\n" +
+	"isReleased\x124\n" +
+	"\aerasure\x18\x04 \x01(\v2\x1a.snapws.v1.ErasureProgressR\aerasure\"e\n" +
 	"\x15AcknowledgementRecord\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12%\n" +
 	"\x0eunresolved_ids\x18\x02 \x03(\fR\runresolvedIds\"M\n" +
@@ -1601,12 +2414,35 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"PackRecord\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\x12'\n" +
-	"\x0freference_count\x18\x02 \x01(\x03R\x0ereferenceCount*\x87\x01\n" +
+	"\x0freference_count\x18\x02 \x01(\x03R\x0ereferenceCount\"\xa5\x01\n" +
+	"\tOmissions\x12+\n" +
+	"\x11omits_regenerable\x18\x01 \x01(\bR\x10omitsRegenerable\x12+\n" +
+	"\x11backdates_outputs\x18\x02 \x01(\bR\x10backdatesOutputs\x12\x1d\n" +
+	"\n" +
+	"time_paths\x18\x03 \x03(\fR\ttimePaths\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete\"\x90\x01\n" +
+	"\n" +
+	"OutputMark\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x1f\n" +
+	"\vmodified_ns\x18\x02 \x01(\x12R\n" +
+	"modifiedNs\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\x04R\x06writer\x12)\n" +
+	"\x10other_generation\x18\x04 \x01(\x04R\x0fotherGeneration*\xc5\x01\n" +
 	"\x0fWorkspaceStatus\x12\x19\n" +
 	"\x15WORKSPACE_STATUS_LIVE\x10\x00\x12\x1d\n" +
 	"\x19WORKSPACE_STATUS_BUILDING\x10\x01\x12\x1c\n" +
 	"\x18WORKSPACE_STATUS_DELETED\x10\x02\x12\x1c\n" +
-	"\x18WORKSPACE_STATUS_PURGING\x10\x03*i\n" +
+	"\x18WORKSPACE_STATUS_PURGING\x10\x03\x12\x1b\n" +
+	"\x17WORKSPACE_STATUS_HIDDEN\x10\x04\x12\x1f\n" +
+	"\x1bWORKSPACE_STATUS_CHECKPOINT\x10\b*\x85\x01\n" +
+	"\rReplacedEntry\x12 \n" +
+	"\x1cREPLACED_ENTRY_OTHER_CONTENT\x10\x00\x12\x19\n" +
+	"\x15REPLACED_ENTRY_ABSENT\x10\x01\x12\x1d\n" +
+	"\x19REPLACED_ENTRY_OTHER_TIME\x10\x02\x12\x18\n" +
+	"\x14REPLACED_ENTRY_EQUAL\x10\x03*i\n" +
 	"\tForkPhase\x12\x13\n" +
 	"\x0fFORK_PHASE_ROWS\x10\x00\x12\x1c\n" +
 	"\x18FORK_PHASE_INLINE_CHUNKS\x10\x01\x12\x14\n" +
@@ -1625,56 +2461,77 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_state_proto_goTypes = []any{
 	(WorkspaceStatus)(0),          // 0: snapws.v1.WorkspaceStatus
-	(ForkPhase)(0),                // 1: snapws.v1.ForkPhase
-	(*GlobalRecord)(nil),          // 2: snapws.v1.GlobalRecord
-	(*Totals)(nil),                // 3: snapws.v1.Totals
-	(*StageReference)(nil),        // 4: snapws.v1.StageReference
-	(*WorkspaceRecord)(nil),       // 5: snapws.v1.WorkspaceRecord
-	(*CompactionDebt)(nil),        // 6: snapws.v1.CompactionDebt
-	(*GenerationRecord)(nil),      // 7: snapws.v1.GenerationRecord
-	(*RowRecord)(nil),             // 8: snapws.v1.RowRecord
-	(*SummaryRecord)(nil),         // 9: snapws.v1.SummaryRecord
-	(*PublicationRecord)(nil),     // 10: snapws.v1.PublicationRecord
-	(*DeltaProgress)(nil),         // 11: snapws.v1.DeltaProgress
-	(*StageRecord)(nil),           // 12: snapws.v1.StageRecord
-	(*ForkProgress)(nil),          // 13: snapws.v1.ForkProgress
-	(*MountRecord)(nil),           // 14: snapws.v1.MountRecord
-	(*SessionRecord)(nil),         // 15: snapws.v1.SessionRecord
-	(*AcknowledgementRecord)(nil), // 16: snapws.v1.AcknowledgementRecord
-	(*ResultRecord)(nil),          // 17: snapws.v1.ResultRecord
-	(*PackRecord)(nil),            // 18: snapws.v1.PackRecord
-	nil,                           // 19: snapws.v1.MountRecord.LabelsEntry
-	(*PathRules)(nil),             // 20: snapws.v1.PathRules
-	(*GenerationInfo)(nil),        // 21: snapws.v1.GenerationInfo
-	(*Entry)(nil),                 // 22: snapws.v1.Entry
-	(*Conflict)(nil),              // 23: snapws.v1.Conflict
-	(*Pack)(nil),                  // 24: snapws.v1.Pack
+	(ReplacedEntry)(0),            // 1: snapws.v1.ReplacedEntry
+	(ForkPhase)(0),                // 2: snapws.v1.ForkPhase
+	(*GlobalRecord)(nil),          // 3: snapws.v1.GlobalRecord
+	(*MemberSettings)(nil),        // 4: snapws.v1.MemberSettings
+	(*Totals)(nil),                // 5: snapws.v1.Totals
+	(*BaseReference)(nil),         // 6: snapws.v1.BaseReference
+	(*StageReference)(nil),        // 7: snapws.v1.StageReference
+	(*WorkspaceRecord)(nil),       // 8: snapws.v1.WorkspaceRecord
+	(*CompactionDebt)(nil),        // 9: snapws.v1.CompactionDebt
+	(*GenerationRecord)(nil),      // 10: snapws.v1.GenerationRecord
+	(*RowRecord)(nil),             // 11: snapws.v1.RowRecord
+	(*SummaryRecord)(nil),         // 12: snapws.v1.SummaryRecord
+	(*InheritedChildren)(nil),     // 13: snapws.v1.InheritedChildren
+	(*PublicationRecord)(nil),     // 14: snapws.v1.PublicationRecord
+	(*DeltaProgress)(nil),         // 15: snapws.v1.DeltaProgress
+	(*StageRecord)(nil),           // 16: snapws.v1.StageRecord
+	(*ForkProgress)(nil),          // 17: snapws.v1.ForkProgress
+	(*MountRecord)(nil),           // 18: snapws.v1.MountRecord
+	(*SessionRecord)(nil),         // 19: snapws.v1.SessionRecord
+	(*AcknowledgementRecord)(nil), // 20: snapws.v1.AcknowledgementRecord
+	(*ResultRecord)(nil),          // 21: snapws.v1.ResultRecord
+	(*PackRecord)(nil),            // 22: snapws.v1.PackRecord
+	(*Omissions)(nil),             // 23: snapws.v1.Omissions
+	(*OutputMark)(nil),            // 24: snapws.v1.OutputMark
+	nil,                           // 25: snapws.v1.MountRecord.LabelsEntry
+	(*PathRules)(nil),             // 26: snapws.v1.PathRules
+	(*CheckpointRecord)(nil),      // 27: snapws.v1.CheckpointRecord
+	(*GenerationInfo)(nil),        // 28: snapws.v1.GenerationInfo
+	(*Entry)(nil),                 // 29: snapws.v1.Entry
+	(*InheritedCommits)(nil),      // 30: snapws.v1.InheritedCommits
+	(*Conflict)(nil),              // 31: snapws.v1.Conflict
+	(*ErasureProgress)(nil),       // 32: snapws.v1.ErasureProgress
+	(*Pack)(nil),                  // 33: snapws.v1.Pack
 }
 var file_state_proto_depIdxs = []int32{
-	0,  // 0: snapws.v1.WorkspaceRecord.status:type_name -> snapws.v1.WorkspaceStatus
-	3,  // 1: snapws.v1.WorkspaceRecord.totals:type_name -> snapws.v1.Totals
-	20, // 2: snapws.v1.WorkspaceRecord.rules:type_name -> snapws.v1.PathRules
-	4,  // 3: snapws.v1.WorkspaceRecord.stages:type_name -> snapws.v1.StageReference
-	4,  // 4: snapws.v1.WorkspaceRecord.publish_queue:type_name -> snapws.v1.StageReference
-	6,  // 5: snapws.v1.WorkspaceRecord.debt:type_name -> snapws.v1.CompactionDebt
-	21, // 6: snapws.v1.GenerationRecord.info:type_name -> snapws.v1.GenerationInfo
-	22, // 7: snapws.v1.RowRecord.entry:type_name -> snapws.v1.Entry
-	3,  // 8: snapws.v1.DeltaProgress.totals:type_name -> snapws.v1.Totals
-	23, // 9: snapws.v1.DeltaProgress.conflicts:type_name -> snapws.v1.Conflict
-	11, // 10: snapws.v1.StageRecord.progress:type_name -> snapws.v1.DeltaProgress
-	13, // 11: snapws.v1.StageRecord.fork:type_name -> snapws.v1.ForkProgress
-	1,  // 12: snapws.v1.ForkProgress.phase:type_name -> snapws.v1.ForkPhase
-	19, // 13: snapws.v1.MountRecord.labels:type_name -> snapws.v1.MountRecord.LabelsEntry
-	24, // 14: snapws.v1.PackRecord.pack:type_name -> snapws.v1.Pack
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: snapws.v1.GlobalRecord.member_settings:type_name -> snapws.v1.MemberSettings
+	0,  // 1: snapws.v1.WorkspaceRecord.status:type_name -> snapws.v1.WorkspaceStatus
+	5,  // 2: snapws.v1.WorkspaceRecord.totals:type_name -> snapws.v1.Totals
+	26, // 3: snapws.v1.WorkspaceRecord.rules:type_name -> snapws.v1.PathRules
+	7,  // 4: snapws.v1.WorkspaceRecord.stages:type_name -> snapws.v1.StageReference
+	7,  // 5: snapws.v1.WorkspaceRecord.publish_queue:type_name -> snapws.v1.StageReference
+	9,  // 6: snapws.v1.WorkspaceRecord.debt:type_name -> snapws.v1.CompactionDebt
+	24, // 7: snapws.v1.WorkspaceRecord.output_marks:type_name -> snapws.v1.OutputMark
+	6,  // 8: snapws.v1.WorkspaceRecord.bases:type_name -> snapws.v1.BaseReference
+	6,  // 9: snapws.v1.WorkspaceRecord.copied_layers:type_name -> snapws.v1.BaseReference
+	27, // 10: snapws.v1.WorkspaceRecord.checkpoint:type_name -> snapws.v1.CheckpointRecord
+	28, // 11: snapws.v1.GenerationRecord.info:type_name -> snapws.v1.GenerationInfo
+	29, // 12: snapws.v1.RowRecord.entry:type_name -> snapws.v1.Entry
+	1,  // 13: snapws.v1.RowRecord.replaced:type_name -> snapws.v1.ReplacedEntry
+	13, // 14: snapws.v1.SummaryRecord.inherited_children:type_name -> snapws.v1.InheritedChildren
+	30, // 15: snapws.v1.PublicationRecord.inherited:type_name -> snapws.v1.InheritedCommits
+	5,  // 16: snapws.v1.DeltaProgress.totals:type_name -> snapws.v1.Totals
+	31, // 17: snapws.v1.DeltaProgress.conflicts:type_name -> snapws.v1.Conflict
+	23, // 18: snapws.v1.DeltaProgress.omissions:type_name -> snapws.v1.Omissions
+	15, // 19: snapws.v1.StageRecord.progress:type_name -> snapws.v1.DeltaProgress
+	17, // 20: snapws.v1.StageRecord.fork:type_name -> snapws.v1.ForkProgress
+	17, // 21: snapws.v1.StageRecord.parent:type_name -> snapws.v1.ForkProgress
+	2,  // 22: snapws.v1.ForkProgress.phase:type_name -> snapws.v1.ForkPhase
+	25, // 23: snapws.v1.MountRecord.labels:type_name -> snapws.v1.MountRecord.LabelsEntry
+	30, // 24: snapws.v1.MountRecord.inherited:type_name -> snapws.v1.InheritedCommits
+	32, // 25: snapws.v1.SessionRecord.erasure:type_name -> snapws.v1.ErasureProgress
+	33, // 26: snapws.v1.PackRecord.pack:type_name -> snapws.v1.Pack
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1682,16 +2539,19 @@ func file_state_proto_init() {
 	if File_state_proto != nil {
 		return
 	}
+	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_common_proto_init()
-	file_state_proto_msgTypes[3].OneofWrappers = []any{}
+	file_purge_proto_init()
+	file_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_state_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   18,
+			NumEnums:      3,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,8 +89,10 @@ type ProposeResponse struct {
 	CatchUp *ManifestPage `protobuf:"bytes,2,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// The log index of the last change of the membership. A client with an older one refreshes it.
 	MembershipChangeIndex uint64 `protobuf:"varint,3,opt,name=membership_change_index,json=membershipChangeIndex,proto3" json:"membership_change_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The members that have not answered the leader within the election timeout. The client tries them last.
+	DownMemberIds []uint64 `protobuf:"varint,4,rep,packed,name=down_member_ids,json=downMemberIds,proto3" json:"down_member_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
@@ -144,10 +146,19 @@ func (x *ProposeResponse) GetMembershipChangeIndex() uint64 {
 	return 0
 }
 
+func (x *ProposeResponse) GetDownMemberIds() []uint64 {
+	if x != nil {
+		return x.DownMemberIds
+	}
+	return nil
+}
+
 type ReserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReservationId []byte                 `protobuf:"bytes,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	Read          *ReadEntriesRequest    `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
+	// Since version 2. For the first of the paths.
+	Append        *PendingAppend `protobuf:"bytes,3,opt,name=append,proto3" json:"append,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +207,66 @@ func (x *ReserveRequest) GetRead() *ReadEntriesRequest {
 	return nil
 }
 
+func (x *ReserveRequest) GetAppend() *PendingAppend {
+	if x != nil {
+		return x.Append
+	}
+	return nil
+}
+
+// What a writer's merge will add to the end of a file.
+type PendingAppend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingAppend) Reset() {
+	*x = PendingAppend{}
+	mi := &file_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingAppend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingAppend) ProtoMessage() {}
+
+func (x *PendingAppend) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingAppend.ProtoReflect.Descriptor instead.
+func (*PendingAppend) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PendingAppend) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *PendingAppend) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type ReleaseReservationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReservationId []byte                 `protobuf:"bytes,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
@@ -205,7 +276,7 @@ type ReleaseReservationRequest struct {
 
 func (x *ReleaseReservationRequest) Reset() {
 	*x = ReleaseReservationRequest{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +288,7 @@ func (x *ReleaseReservationRequest) String() string {
 func (*ReleaseReservationRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +301,7 @@ func (x *ReleaseReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReleaseReservationRequest) GetReservationId() []byte {
@@ -248,7 +319,7 @@ type ReleaseReservationResponse struct {
 
 func (x *ReleaseReservationResponse) Reset() {
 	*x = ReleaseReservationResponse{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +331,7 @@ func (x *ReleaseReservationResponse) String() string {
 func (*ReleaseReservationResponse) ProtoMessage() {}
 
 func (x *ReleaseReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +344,114 @@ func (x *ReleaseReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{5}
+}
+
+// Reads the newest generation of an open mount's workspace, without a log entry.
+type ReadHeadRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	MountId []byte                 `protobuf:"bytes,1,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	// As in ProposeRequest.
+	CachedGeneration uint64 `protobuf:"varint,2,opt,name=cached_generation,json=cachedGeneration,proto3" json:"cached_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReadHeadRequest) Reset() {
+	*x = ReadHeadRequest{}
+	mi := &file_storage_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHeadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHeadRequest) ProtoMessage() {}
+
+func (x *ReadHeadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHeadRequest.ProtoReflect.Descriptor instead.
+func (*ReadHeadRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadHeadRequest) GetMountId() []byte {
+	if x != nil {
+		return x.MountId
+	}
+	return nil
+}
+
+func (x *ReadHeadRequest) GetCachedGeneration() uint64 {
+	if x != nil {
+		return x.CachedGeneration
+	}
+	return 0
+}
+
+type ReadHeadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As the result of OpenMount, but nothing pins the generation.
+	Head          *Result       `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	CatchUp       *ManifestPage `protobuf:"bytes,2,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadHeadResponse) Reset() {
+	*x = ReadHeadResponse{}
+	mi := &file_storage_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadHeadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadHeadResponse) ProtoMessage() {}
+
+func (x *ReadHeadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadHeadResponse.ProtoReflect.Descriptor instead.
+func (*ReadHeadResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadHeadResponse) GetHead() *Result {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *ReadHeadResponse) GetCatchUp() *ManifestPage {
+	if x != nil {
+		return x.CatchUp
+	}
+	return nil
 }
 
 type GetWorkspaceRequest struct {
@@ -286,7 +464,7 @@ type GetWorkspaceRequest struct {
 
 func (x *GetWorkspaceRequest) Reset() {
 	*x = GetWorkspaceRequest{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +476,7 @@ func (x *GetWorkspaceRequest) String() string {
 func (*GetWorkspaceRequest) ProtoMessage() {}
 
 func (x *GetWorkspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +489,7 @@ func (x *GetWorkspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkspaceRequest.ProtoReflect.Descriptor instead.
 func (*GetWorkspaceRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{5}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetWorkspaceRequest) GetWorkspace() string {
@@ -331,14 +509,19 @@ func (x *GetWorkspaceRequest) GetMinIndex() uint64 {
 type ListWorkspacesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last name of the previous page.
-	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Since version 2. Lists the deleted workspaces that can be recovered instead, by ID, from the one that follows after_id.
+	Deleted bool   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	AfterId []byte `protobuf:"bytes,3,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	// Lists only the live workspaces whose names start with it. The first release ignores it.
+	Prefix        string `protobuf:"bytes,15,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListWorkspacesRequest) Reset() {
 	*x = ListWorkspacesRequest{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +533,7 @@ func (x *ListWorkspacesRequest) String() string {
 func (*ListWorkspacesRequest) ProtoMessage() {}
 
 func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,12 +546,33 @@ func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListWorkspacesRequest) GetAfter() string {
 	if x != nil {
 		return x.After
+	}
+	return ""
+}
+
+func (x *ListWorkspacesRequest) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *ListWorkspacesRequest) GetAfterId() []byte {
+	if x != nil {
+		return x.AfterId
+	}
+	return nil
+}
+
+func (x *ListWorkspacesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
 	}
 	return ""
 }
@@ -383,7 +587,7 @@ type ListWorkspacesResponse struct {
 
 func (x *ListWorkspacesResponse) Reset() {
 	*x = ListWorkspacesResponse{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +599,7 @@ func (x *ListWorkspacesResponse) String() string {
 func (*ListWorkspacesResponse) ProtoMessage() {}
 
 func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +612,7 @@ func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListWorkspacesResponse) GetWorkspaces() []*WorkspaceInfo {
@@ -439,7 +643,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +655,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +668,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadLogRequest) GetWorkspace() string {
@@ -506,7 +710,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +722,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +735,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadLogResponse) GetGenerations() []*GenerationInfo {
@@ -559,14 +763,18 @@ type ReadManifestRequest struct {
 	// Also send the entries' inline chunks, up to this many bytes in all.
 	MaxInlineBytes int64 `protobuf:"varint,5,opt,name=max_inline_bytes,json=maxInlineBytes,proto3" json:"max_inline_bytes,omitempty"`
 	// Omit the entries that differ only in their modification time.
-	IgnoresTimes  bool `protobuf:"varint,6,opt,name=ignores_times,json=ignoresTimes,proto3" json:"ignores_times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IgnoresTimes bool `protobuf:"varint,6,opt,name=ignores_times,json=ignoresTimes,proto3" json:"ignores_times,omitempty"`
+	// With ignores_times, send such files and symbolic links after all, and mark them in is_touched.
+	ListsTouches bool `protobuf:"varint,15,opt,name=lists_touches,json=listsTouches,proto3" json:"lists_touches,omitempty"`
+	// Since version 2. The workspace of from_generation, if it is another one. Unless the two share a base, the answer is not_found.
+	FromWorkspaceId []byte `protobuf:"bytes,16,opt,name=from_workspace_id,json=fromWorkspaceId,proto3" json:"from_workspace_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadManifestRequest) Reset() {
 	*x = ReadManifestRequest{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +786,7 @@ func (x *ReadManifestRequest) String() string {
 func (*ReadManifestRequest) ProtoMessage() {}
 
 func (x *ReadManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +799,7 @@ func (x *ReadManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManifestRequest.ProtoReflect.Descriptor instead.
 func (*ReadManifestRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadManifestRequest) GetMinIndex() uint64 {
@@ -636,19 +844,112 @@ func (x *ReadManifestRequest) GetIgnoresTimes() bool {
 	return false
 }
 
+func (x *ReadManifestRequest) GetListsTouches() bool {
+	if x != nil {
+		return x.ListsTouches
+	}
+	return false
+}
+
+func (x *ReadManifestRequest) GetFromWorkspaceId() []byte {
+	if x != nil {
+		return x.FromWorkspaceId
+	}
+	return nil
+}
+
+// Reads the entries of a generation for which manifest.GetPartIndex is part_index, sorted by path.
+type ReadManifestPartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MinIndex      uint64                 `protobuf:"varint,1,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	WorkspaceId   []byte                 `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	PartIndex     uint32                 `protobuf:"varint,4,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount     uint32                 `protobuf:"varint,5,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadManifestPartRequest) Reset() {
+	*x = ReadManifestPartRequest{}
+	mi := &file_storage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadManifestPartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadManifestPartRequest) ProtoMessage() {}
+
+func (x *ReadManifestPartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadManifestPartRequest.ProtoReflect.Descriptor instead.
+func (*ReadManifestPartRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadManifestPartRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *ReadManifestPartRequest) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ReadManifestPartRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReadManifestPartRequest) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *ReadManifestPartRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
 type ManifestPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// For each entry, whether its path exists in from_generation. Empty if from_generation is 0.
-	Existed       []bool         `protobuf:"varint,2,rep,packed,name=existed,proto3" json:"existed,omitempty"`
-	InlineChunks  []*InlineChunk `protobuf:"bytes,3,rep,name=inline_chunks,json=inlineChunks,proto3" json:"inline_chunks,omitempty"`
+	Existed      []bool         `protobuf:"varint,2,rep,packed,name=existed,proto3" json:"existed,omitempty"`
+	InlineChunks []*InlineChunk `protobuf:"bytes,3,rep,name=inline_chunks,json=inlineChunks,proto3" json:"inline_chunks,omitempty"`
+	// With lists_touches, whether each entry differs only in its modification time. The first release leaves it empty.
+	IsTouched     []bool `protobuf:"varint,15,rep,packed,name=is_touched,json=isTouched,proto3" json:"is_touched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManifestPage) Reset() {
 	*x = ManifestPage{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +961,7 @@ func (x *ManifestPage) String() string {
 func (*ManifestPage) ProtoMessage() {}
 
 func (x *ManifestPage) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +974,7 @@ func (x *ManifestPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPage.ProtoReflect.Descriptor instead.
 func (*ManifestPage) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ManifestPage) GetEntries() []*Entry {
@@ -697,6 +998,13 @@ func (x *ManifestPage) GetInlineChunks() []*InlineChunk {
 	return nil
 }
 
+func (x *ManifestPage) GetIsTouched() []bool {
+	if x != nil {
+		return x.IsTouched
+	}
+	return nil
+}
+
 // Reads single paths at the head.
 type ReadEntriesRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +1018,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +1030,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +1043,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadEntriesRequest) GetMinIndex() uint64 {
@@ -772,13 +1080,17 @@ type HeadEntry struct {
 	// The newest generation that changed the path, or 0.
 	ChangedGeneration uint64 `protobuf:"varint,2,opt,name=changed_generation,json=changedGeneration,proto3" json:"changed_generation,omitempty"`
 	Author            string `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 2. The newest generation that replaced the directory at the path, or 0.
+	ReplacedGeneration uint64 `protobuf:"varint,4,opt,name=replaced_generation,json=replacedGeneration,proto3" json:"replaced_generation,omitempty"`
+	// Since version 2. As in Conflict.
+	Labels        map[string]string `protobuf:"bytes,15,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadEntry) Reset() {
 	*x = HeadEntry{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1102,7 @@ func (x *HeadEntry) String() string {
 func (*HeadEntry) ProtoMessage() {}
 
 func (x *HeadEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1115,7 @@ func (x *HeadEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadEntry.ProtoReflect.Descriptor instead.
 func (*HeadEntry) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeadEntry) GetEntry() *Entry {
@@ -827,19 +1139,35 @@ func (x *HeadEntry) GetAuthor() string {
 	return ""
 }
 
+func (x *HeadEntry) GetReplacedGeneration() uint64 {
+	if x != nil {
+		return x.ReplacedGeneration
+	}
+	return 0
+}
+
+func (x *HeadEntry) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type ReadEntriesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	HeadGeneration uint64                 `protobuf:"varint,2,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	Entries        []*HeadEntry           `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	InlineChunks   []*InlineChunk         `protobuf:"bytes,4,rep,name=inline_chunks,json=inlineChunks,proto3" json:"inline_chunks,omitempty"`
+	// Reserve with an append: what earlier writers will add to that file before this one's commit.
+	PendingAppends []byte `protobuf:"bytes,20,opt,name=pending_appends,json=pendingAppends,proto3" json:"pending_appends,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1179,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1192,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadEntriesResponse) GetIndex() uint64 {
@@ -895,6 +1223,13 @@ func (x *ReadEntriesResponse) GetInlineChunks() []*InlineChunk {
 	return nil
 }
 
+func (x *ReadEntriesResponse) GetPendingAppends() []byte {
+	if x != nil {
+		return x.PendingAppends
+	}
+	return nil
+}
+
 type LookupRequestRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A command with its request_key and the fields that name its workspace.
@@ -905,7 +1240,7 @@ type LookupRequestRequest struct {
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1252,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1265,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRequestRequest) GetCommand() *Command {
@@ -950,7 +1285,7 @@ type LookupRequestResponse struct {
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1297,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1310,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupRequestResponse) GetResult() *Result {
@@ -995,7 +1330,7 @@ type ListOpenMountsRequest struct {
 
 func (x *ListOpenMountsRequest) Reset() {
 	*x = ListOpenMountsRequest{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1342,7 @@ func (x *ListOpenMountsRequest) String() string {
 func (*ListOpenMountsRequest) ProtoMessage() {}
 
 func (x *ListOpenMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1355,7 @@ func (x *ListOpenMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenMountsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListOpenMountsRequest) GetAfter() []byte {
@@ -1044,7 +1379,7 @@ type OpenMountInfo struct {
 
 func (x *OpenMountInfo) Reset() {
 	*x = OpenMountInfo{}
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1391,7 @@ func (x *OpenMountInfo) String() string {
 func (*OpenMountInfo) ProtoMessage() {}
 
 func (x *OpenMountInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1404,7 @@ func (x *OpenMountInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMountInfo.ProtoReflect.Descriptor instead.
 func (*OpenMountInfo) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{18}
+	return file_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenMountInfo) GetMountId() []byte {
@@ -1124,7 +1459,7 @@ type ListOpenMountsResponse struct {
 
 func (x *ListOpenMountsResponse) Reset() {
 	*x = ListOpenMountsResponse{}
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1471,7 @@ func (x *ListOpenMountsResponse) String() string {
 func (*ListOpenMountsResponse) ProtoMessage() {}
 
 func (x *ListOpenMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1484,7 @@ func (x *ListOpenMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenMountsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{19}
+	return file_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOpenMountsResponse) GetMounts() []*OpenMountInfo {
@@ -1166,6 +1501,105 @@ func (x *ListOpenMountsResponse) GetMore() bool {
 	return false
 }
 
+type ReportInstanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Differs between two executors that can run at the same time.
+	Instance      string `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportInstanceRequest) Reset() {
+	*x = ReportInstanceRequest{}
+	mi := &file_storage_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportInstanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportInstanceRequest) ProtoMessage() {}
+
+func (x *ReportInstanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportInstanceRequest.ProtoReflect.Descriptor instead.
+func (*ReportInstanceRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ReportInstanceRequest) GetInstance() string {
+	if x != nil {
+		return x.Instance
+	}
+	return ""
+}
+
+type ReportInstanceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Another instance that has reported recently under the sender's identity, or empty.
+	OtherInstance string `protobuf:"bytes,1,opt,name=other_instance,json=otherInstance,proto3" json:"other_instance,omitempty"`
+	// It did so after the sender's first report, so the sender has not merely replaced it.
+	IsDuplicate   bool `protobuf:"varint,2,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportInstanceResponse) Reset() {
+	*x = ReportInstanceResponse{}
+	mi := &file_storage_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportInstanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportInstanceResponse) ProtoMessage() {}
+
+func (x *ReportInstanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportInstanceResponse.ProtoReflect.Descriptor instead.
+func (*ReportInstanceResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReportInstanceResponse) GetOtherInstance() string {
+	if x != nil {
+		return x.OtherInstance
+	}
+	return ""
+}
+
+func (x *ReportInstanceResponse) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
+}
+
 type ListContendedPathsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1174,7 +1608,7 @@ type ListContendedPathsRequest struct {
 
 func (x *ListContendedPathsRequest) Reset() {
 	*x = ListContendedPathsRequest{}
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1620,7 @@ func (x *ListContendedPathsRequest) String() string {
 func (*ListContendedPathsRequest) ProtoMessage() {}
 
 func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1633,7 @@ func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendedPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListContendedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{20}
+	return file_storage_proto_rawDescGZIP(), []int{26}
 }
 
 type ContendedPath struct {
@@ -1214,7 +1648,7 @@ type ContendedPath struct {
 
 func (x *ContendedPath) Reset() {
 	*x = ContendedPath{}
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1660,7 @@ func (x *ContendedPath) String() string {
 func (*ContendedPath) ProtoMessage() {}
 
 func (x *ContendedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1673,7 @@ func (x *ContendedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedPath.ProtoReflect.Descriptor instead.
 func (*ContendedPath) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{21}
+	return file_storage_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ContendedPath) GetWorkspace() string {
@@ -1279,7 +1713,7 @@ type ListContendedPathsResponse struct {
 
 func (x *ListContendedPathsResponse) Reset() {
 	*x = ListContendedPathsResponse{}
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1725,7 @@ func (x *ListContendedPathsResponse) String() string {
 func (*ListContendedPathsResponse) ProtoMessage() {}
 
 func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1738,7 @@ func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendedPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListContendedPathsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{22}
+	return file_storage_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListContendedPathsResponse) GetPaths() []*ContendedPath {
@@ -1318,13 +1752,17 @@ type GetNodeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the node delays its answer for up to 2 s, until it knows of a leader other than this one.
 	KnownLeaderId uint64 `protobuf:"varint,1,opt,name=known_leader_id,json=knownLeaderId,proto3" json:"known_leader_id,omitempty"`
+	// If set, and below the node's revocation_index, the response lists the revoked names.
+	KnownRevocationIndex *uint64 `protobuf:"varint,2,opt,name=known_revocation_index,json=knownRevocationIndex,proto3,oneof" json:"known_revocation_index,omitempty"`
+	// The response repeats it. It shows whether a link carries large packets.
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1774,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1787,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{23}
+	return file_storage_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetNodeStatusRequest) GetKnownLeaderId() uint64 {
@@ -1357,6 +1795,20 @@ func (x *GetNodeStatusRequest) GetKnownLeaderId() uint64 {
 		return x.KnownLeaderId
 	}
 	return 0
+}
+
+func (x *GetNodeStatusRequest) GetKnownRevocationIndex() uint64 {
+	if x != nil && x.KnownRevocationIndex != nil {
+		return *x.KnownRevocationIndex
+	}
+	return 0
+}
+
+func (x *GetNodeStatusRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 type GetNodeStatusResponse struct {
@@ -1368,13 +1820,25 @@ type GetNodeStatusResponse struct {
 	Clock      int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	// A log index at which membership was current. It exceeds the applied index of a node that is catching up.
 	MembershipIndex uint64 `protobuf:"varint,6,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The active format version, as far as this node has applied the log.
+	FormatVersion uint32 `protobuf:"varint,7,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// This node's own flags. A build that supports only version 1 leaves it unset.
+	Settings *MemberSettings `protobuf:"bytes,8,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The log index of the last revocation that this node enforces.
+	RevocationIndex uint64   `protobuf:"varint,9,opt,name=revocation_index,json=revocationIndex,proto3" json:"revocation_index,omitempty"`
+	RevokedNames    []string `protobuf:"bytes,10,rep,name=revoked_names,json=revokedNames,proto3" json:"revoked_names,omitempty"`
+	Padding         []byte   `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	// Since version 2. This node's wall clock.
+	TimeNs int64 `protobuf:"varint,30,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
+	// The finish_index of the last purge that this node has erased from its files.
+	ErasedIndex   uint64 `protobuf:"varint,20,opt,name=erased_index,json=erasedIndex,proto3" json:"erased_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1850,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1863,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{24}
+	return file_storage_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetNodeStatusResponse) GetNode() *NodeStatus {
@@ -1444,6 +1908,55 @@ func (x *GetNodeStatusResponse) GetMembershipIndex() uint64 {
 	return 0
 }
 
+func (x *GetNodeStatusResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetSettings() *MemberSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetRevocationIndex() uint64 {
+	if x != nil {
+		return x.RevocationIndex
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetRevokedNames() []string {
+	if x != nil {
+		return x.RevokedNames
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
+func (x *GetNodeStatusResponse) GetTimeNs() int64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *GetNodeStatusResponse) GetErasedIndex() uint64 {
+	if x != nil {
+		return x.ErasedIndex
+	}
+	return 0
+}
+
 type CollectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all workspaces.
@@ -1454,7 +1967,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1979,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1992,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{25}
+	return file_storage_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CollectRequest) GetWorkspace() string {
@@ -1498,7 +2011,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +2023,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +2036,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{26}
+	return file_storage_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CollectResponse) GetFreedBytes() int64 {
@@ -1543,7 +2056,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +2068,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +2081,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{27}
+	return file_storage_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerifyRequest) GetWorkspace() string {
@@ -1587,7 +2100,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +2112,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +2125,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{28}
+	return file_storage_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerifyResponse) GetProblems() []string {
@@ -1631,7 +2144,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_storage_proto_msgTypes[29]
+	mi := &file_storage_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +2156,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[29]
+	mi := &file_storage_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +2169,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{29}
+	return file_storage_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -1675,7 +2188,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_storage_proto_msgTypes[30]
+	mi := &file_storage_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +2200,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[30]
+	mi := &file_storage_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +2213,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{30}
+	return file_storage_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -1708,6 +2221,42 @@ func (x *RemoveMemberRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+type RevokeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_storage_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{37}
 }
 
 type MembershipProgress struct {
@@ -1721,7 +2270,7 @@ type MembershipProgress struct {
 
 func (x *MembershipProgress) Reset() {
 	*x = MembershipProgress{}
-	mi := &file_storage_proto_msgTypes[31]
+	mi := &file_storage_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +2282,7 @@ func (x *MembershipProgress) String() string {
 func (*MembershipProgress) ProtoMessage() {}
 
 func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[31]
+	mi := &file_storage_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +2295,7 @@ func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipProgress.ProtoReflect.Descriptor instead.
 func (*MembershipProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{31}
+	return file_storage_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MembershipProgress) GetMembership() *Membership {
@@ -1767,26 +2316,40 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tsnapws.v1\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\"\x9b\x01\n" +
+	"\rstorage.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\x9b\x01\n" +
 	"\x0eProposeRequest\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x12.\n" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
-	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\"\xa8\x01\n" +
+	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\"\xd0\x01\n" +
 	"\x0fProposeResponse\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
-	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\"j\n" +
+	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\x12&\n" +
+	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\x9c\x01\n" +
 	"\x0eReserveRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\x121\n" +
-	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\"B\n" +
+	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\x120\n" +
+	"\x06append\x18\x03 \x01(\v2\x18.snapws.v1.PendingAppendR\x06append\"7\n" +
+	"\rPendingAppend\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"B\n" +
 	"\x19ReleaseReservationRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\"\x1c\n" +
-	"\x1aReleaseReservationResponse\"P\n" +
+	"\x1aReleaseReservationResponse\"Y\n" +
+	"\x0fReadHeadRequest\x12\x19\n" +
+	"\bmount_id\x18\x01 \x01(\fR\amountId\x12+\n" +
+	"\x11cached_generation\x18\x02 \x01(\x04R\x10cachedGeneration\"m\n" +
+	"\x10ReadHeadResponse\x12%\n" +
+	"\x04head\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x04head\x122\n" +
+	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\"P\n" +
 	"\x13GetWorkspaceRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1b\n" +
-	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"-\n" +
+	"\tmin_index\x18\x02 \x01(\x04R\bminIndex\"z\n" +
 	"\x15ListWorkspacesRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05after\"f\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x19\n" +
+	"\bafter_id\x18\x03 \x01(\fR\aafterId\x12\x16\n" +
+	"\x06prefix\x18\x0f \x01(\tR\x06prefix\"f\n" +
 	"\x16ListWorkspacesResponse\x128\n" +
 	"\n" +
 	"workspaces\x18\x01 \x03(\v2\x18.snapws.v1.WorkspaceInfoR\n" +
@@ -1799,32 +2362,52 @@ const file_storage_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\fR\x04path\"w\n" +
 	"\x0fReadLogResponse\x12;\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x19.snapws.v1.GenerationInfoR\vgenerations\x12'\n" +
-	"\x0fnext_generation\x18\x02 \x01(\x04R\x0enextGeneration\"\xf2\x01\n" +
+	"\x0fnext_generation\x18\x02 \x01(\x04R\x0enextGeneration\"\xc3\x02\n" +
 	"\x13ReadManifestRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12'\n" +
 	"\x0ffrom_generation\x18\x03 \x01(\x04R\x0efromGeneration\x12#\n" +
 	"\rto_generation\x18\x04 \x01(\x04R\ftoGeneration\x12(\n" +
 	"\x10max_inline_bytes\x18\x05 \x01(\x03R\x0emaxInlineBytes\x12#\n" +
-	"\rignores_times\x18\x06 \x01(\bR\fignoresTimes\"\x91\x01\n" +
+	"\rignores_times\x18\x06 \x01(\bR\fignoresTimes\x12#\n" +
+	"\rlists_touches\x18\x0f \x01(\bR\flistsTouches\x12*\n" +
+	"\x11from_workspace_id\x18\x10 \x01(\fR\x0ffromWorkspaceId\"\xb7\x01\n" +
+	"\x17ReadManifestPartRequest\x12\x1b\n" +
+	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
+	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x04 \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x05 \x01(\rR\tpartCount\"\xb0\x01\n" +
 	"\fManifestPage\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\aentries\x12\x18\n" +
 	"\aexisted\x18\x02 \x03(\bR\aexisted\x12;\n" +
-	"\rinline_chunks\x18\x03 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\"\x94\x01\n" +
+	"\rinline_chunks\x18\x03 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\x12\x1d\n" +
+	"\n" +
+	"is_touched\x18\x0f \x03(\bR\tisTouched\"\x94\x01\n" +
 	"\x12ReadEntriesRequest\x12\x1b\n" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12(\n" +
-	"\x10max_inline_bytes\x18\x04 \x01(\x03R\x0emaxInlineBytes\"z\n" +
+	"\x10max_inline_bytes\x18\x04 \x01(\x03R\x0emaxInlineBytes\"\xa0\x02\n" +
 	"\tHeadEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12-\n" +
 	"\x12changed_generation\x18\x02 \x01(\x04R\x11changedGeneration\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\xc1\x01\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\x12/\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\x128\n" +
+	"\x06labels\x18\x0f \x03(\v2 .snapws.v1.HeadEntry.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xea\x01\n" +
 	"\x13ReadEntriesResponse\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12.\n" +
 	"\aentries\x18\x03 \x03(\v2\x14.snapws.v1.HeadEntryR\aentries\x12;\n" +
-	"\rinline_chunks\x18\x04 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\"D\n" +
+	"\rinline_chunks\x18\x04 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\x12'\n" +
+	"\x0fpending_appends\x18\x14 \x01(\fR\x0ependingAppends\"D\n" +
 	"\x14LookupRequestRequest\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\"B\n" +
 	"\x15LookupRequestResponse\x12)\n" +
@@ -1845,7 +2428,12 @@ const file_storage_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"^\n" +
 	"\x16ListOpenMountsResponse\x120\n" +
 	"\x06mounts\x18\x01 \x03(\v2\x18.snapws.v1.OpenMountInfoR\x06mounts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\x1b\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"3\n" +
+	"\x15ReportInstanceRequest\x12\x1a\n" +
+	"\binstance\x18\x01 \x01(\tR\binstance\"b\n" +
+	"\x16ReportInstanceResponse\x12%\n" +
+	"\x0eother_instance\x18\x01 \x01(\tR\rotherInstance\x12!\n" +
+	"\fis_duplicate\x18\x02 \x01(\bR\visDuplicate\"\x1b\n" +
 	"\x19ListContendedPathsRequest\"\x92\x01\n" +
 	"\rContendedPath\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
@@ -1853,9 +2441,12 @@ const file_storage_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\">\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xae\x01\n" +
 	"\x14GetNodeStatusRequest\x12&\n" +
-	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\"\xeb\x01\n" +
+	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
+	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apaddingB\x19\n" +
+	"\x17_known_revocation_index\"\xef\x03\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -1864,7 +2455,15 @@ const file_storage_proto_rawDesc = "" +
 	"\tleader_id\x18\x03 \x01(\x04R\bleaderId\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12)\n" +
-	"\x10membership_index\x18\x06 \x01(\x04R\x0fmembershipIndex\".\n" +
+	"\x10membership_index\x18\x06 \x01(\x04R\x0fmembershipIndex\x12%\n" +
+	"\x0eformat_version\x18\a \x01(\rR\rformatVersion\x125\n" +
+	"\bsettings\x18\b \x01(\v2\x19.snapws.v1.MemberSettingsR\bsettings\x12)\n" +
+	"\x10revocation_index\x18\t \x01(\x04R\x0frevocationIndex\x12#\n" +
+	"\rrevoked_names\x18\n" +
+	" \x03(\tR\frevokedNames\x12\x18\n" +
+	"\apadding\x18\v \x01(\fR\apadding\x12\x17\n" +
+	"\atime_ns\x18\x1e \x01(\x03R\x06timeNs\x12!\n" +
+	"\ferased_index\x18\x14 \x01(\x04R\verasedIndex\".\n" +
 	"\x0eCollectRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"2\n" +
 	"\x0fCollectResponse\x12\x1f\n" +
@@ -1877,13 +2476,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x10AddMemberRequest\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.snapws.v1.MemberR\x06member\")\n" +
 	"\x13RemoveMemberRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"l\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x10\n" +
+	"\x0eRevokeResponse\"l\n" +
 	"\x12MembershipProgress\x125\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
-	"waitingFor2\xf2\t\n" +
+	"waitingFor2\x9f\x11\n" +
 	"\x0eStorageService\x12@\n" +
 	"\aPropose\x12\x19.snapws.v1.ProposeRequest\x1a\x1a.snapws.v1.ProposeResponse\x12D\n" +
 	"\aReserve\x12\x19.snapws.v1.ReserveRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12a\n" +
@@ -1891,16 +2491,29 @@ const file_storage_proto_rawDesc = "" +
 	"\fGetWorkspace\x12\x1e.snapws.v1.GetWorkspaceRequest\x1a\x18.snapws.v1.WorkspaceInfo\x12U\n" +
 	"\x0eListWorkspaces\x12 .snapws.v1.ListWorkspacesRequest\x1a!.snapws.v1.ListWorkspacesResponse\x12@\n" +
 	"\aReadLog\x12\x19.snapws.v1.ReadLogRequest\x1a\x1a.snapws.v1.ReadLogResponse\x12I\n" +
-	"\fReadManifest\x12\x1e.snapws.v1.ReadManifestRequest\x1a\x17.snapws.v1.ManifestPage0\x01\x12L\n" +
-	"\vReadEntries\x12\x1d.snapws.v1.ReadEntriesRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12R\n" +
+	"\fReadManifest\x12\x1e.snapws.v1.ReadManifestRequest\x1a\x17.snapws.v1.ManifestPage0\x01\x12R\n" +
+	"\x10ReadManifestPart\x12\".snapws.v1.ReadManifestPartRequest\x1a\x18.snapws.v1.PackedEntries0\x01\x12L\n" +
+	"\vPollChanges\x12\x1d.snapws.v1.PollChangesRequest\x1a\x1e.snapws.v1.PollChangesResponse\x12E\n" +
+	"\bReadPath\x12\x1a.snapws.v1.ReadPathRequest\x1a\x1b.snapws.v1.ReadPathResponse0\x01\x12L\n" +
+	"\vReadEntries\x12\x1d.snapws.v1.ReadEntriesRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12C\n" +
+	"\bReadHead\x12\x1a.snapws.v1.ReadHeadRequest\x1a\x1b.snapws.v1.ReadHeadResponse\x12R\n" +
 	"\rLookupRequest\x12\x1f.snapws.v1.LookupRequestRequest\x1a .snapws.v1.LookupRequestResponse\x12U\n" +
-	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12a\n" +
-	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponse\x12R\n" +
-	"\rGetNodeStatus\x12\x1f.snapws.v1.GetNodeStatusRequest\x1a .snapws.v1.GetNodeStatusResponse\x12@\n" +
+	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12X\n" +
+	"\x0fListCheckpoints\x12!.snapws.v1.ListCheckpointsRequest\x1a\".snapws.v1.ListCheckpointsResponse\x12g\n" +
+	"\x14FindCommittedChanges\x12&.snapws.v1.FindCommittedChangesRequest\x1a'.snapws.v1.FindCommittedChangesResponse\x12a\n" +
+	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponse\x12U\n" +
+	"\x0eReportInstance\x12 .snapws.v1.ReportInstanceRequest\x1a!.snapws.v1.ReportInstanceResponse\x12R\n" +
+	"\rGetNodeStatus\x12\x1f.snapws.v1.GetNodeStatusRequest\x1a .snapws.v1.GetNodeStatusResponse\x12F\n" +
+	"\tListUsage\x12\x1b.snapws.v1.ListUsageRequest\x1a\x1c.snapws.v1.ListUsageResponse\x12:\n" +
+	"\tPlanPurge\x12\x17.snapws.v1.PurgeRequest\x1a\x14.snapws.v1.PurgePlan\x12T\n" +
+	"\x12ListContentHolders\x12$.snapws.v1.ListContentHoldersRequest\x1a\x18.snapws.v1.PurgeResponse\x12I\n" +
+	"\n" +
+	"ListPurges\x12\x1c.snapws.v1.ListPurgesRequest\x1a\x1d.snapws.v1.ListPurgesResponse\x12@\n" +
 	"\aCollect\x12\x19.snapws.v1.CollectRequest\x1a\x1a.snapws.v1.CollectResponse\x12=\n" +
 	"\x06Verify\x12\x18.snapws.v1.VerifyRequest\x1a\x19.snapws.v1.VerifyResponse\x12G\n" +
 	"\tAddMember\x12\x1b.snapws.v1.AddMemberRequest\x1a\x1d.snapws.v1.MembershipProgress\x12M\n" +
-	"\fRemoveMember\x12\x1e.snapws.v1.RemoveMemberRequest\x1a\x1d.snapws.v1.MembershipProgressB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\fRemoveMember\x12\x1e.snapws.v1.RemoveMemberRequest\x1a\x1d.snapws.v1.MembershipProgress\x12>\n" +
+	"\x06Revoke\x12\x19.snapws.v1.RevokeIdentity\x1a\x19.snapws.v1.RevokeResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_storage_proto_rawDescOnce sync.Once
@@ -1914,109 +2527,165 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_storage_proto_goTypes = []any{
-	(*ProposeRequest)(nil),             // 0: snapws.v1.ProposeRequest
-	(*ProposeResponse)(nil),            // 1: snapws.v1.ProposeResponse
-	(*ReserveRequest)(nil),             // 2: snapws.v1.ReserveRequest
-	(*ReleaseReservationRequest)(nil),  // 3: snapws.v1.ReleaseReservationRequest
-	(*ReleaseReservationResponse)(nil), // 4: snapws.v1.ReleaseReservationResponse
-	(*GetWorkspaceRequest)(nil),        // 5: snapws.v1.GetWorkspaceRequest
-	(*ListWorkspacesRequest)(nil),      // 6: snapws.v1.ListWorkspacesRequest
-	(*ListWorkspacesResponse)(nil),     // 7: snapws.v1.ListWorkspacesResponse
-	(*ReadLogRequest)(nil),             // 8: snapws.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),            // 9: snapws.v1.ReadLogResponse
-	(*ReadManifestRequest)(nil),        // 10: snapws.v1.ReadManifestRequest
-	(*ManifestPage)(nil),               // 11: snapws.v1.ManifestPage
-	(*ReadEntriesRequest)(nil),         // 12: snapws.v1.ReadEntriesRequest
-	(*HeadEntry)(nil),                  // 13: snapws.v1.HeadEntry
-	(*ReadEntriesResponse)(nil),        // 14: snapws.v1.ReadEntriesResponse
-	(*LookupRequestRequest)(nil),       // 15: snapws.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),      // 16: snapws.v1.LookupRequestResponse
-	(*ListOpenMountsRequest)(nil),      // 17: snapws.v1.ListOpenMountsRequest
-	(*OpenMountInfo)(nil),              // 18: snapws.v1.OpenMountInfo
-	(*ListOpenMountsResponse)(nil),     // 19: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsRequest)(nil),  // 20: snapws.v1.ListContendedPathsRequest
-	(*ContendedPath)(nil),              // 21: snapws.v1.ContendedPath
-	(*ListContendedPathsResponse)(nil), // 22: snapws.v1.ListContendedPathsResponse
-	(*GetNodeStatusRequest)(nil),       // 23: snapws.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),      // 24: snapws.v1.GetNodeStatusResponse
-	(*CollectRequest)(nil),             // 25: snapws.v1.CollectRequest
-	(*CollectResponse)(nil),            // 26: snapws.v1.CollectResponse
-	(*VerifyRequest)(nil),              // 27: snapws.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 28: snapws.v1.VerifyResponse
-	(*AddMemberRequest)(nil),           // 29: snapws.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),        // 30: snapws.v1.RemoveMemberRequest
-	(*MembershipProgress)(nil),         // 31: snapws.v1.MembershipProgress
-	nil,                                // 32: snapws.v1.OpenMountInfo.LabelsEntry
-	(*Command)(nil),                    // 33: snapws.v1.Command
-	(*Result)(nil),                     // 34: snapws.v1.Result
-	(*WorkspaceInfo)(nil),              // 35: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),             // 36: snapws.v1.GenerationInfo
-	(*Entry)(nil),                      // 37: snapws.v1.Entry
-	(*InlineChunk)(nil),                // 38: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                 // 39: snapws.v1.NodeStatus
-	(*Membership)(nil),                 // 40: snapws.v1.Membership
-	(*Member)(nil),                     // 41: snapws.v1.Member
+	(*ProposeRequest)(nil),               // 0: snapws.v1.ProposeRequest
+	(*ProposeResponse)(nil),              // 1: snapws.v1.ProposeResponse
+	(*ReserveRequest)(nil),               // 2: snapws.v1.ReserveRequest
+	(*PendingAppend)(nil),                // 3: snapws.v1.PendingAppend
+	(*ReleaseReservationRequest)(nil),    // 4: snapws.v1.ReleaseReservationRequest
+	(*ReleaseReservationResponse)(nil),   // 5: snapws.v1.ReleaseReservationResponse
+	(*ReadHeadRequest)(nil),              // 6: snapws.v1.ReadHeadRequest
+	(*ReadHeadResponse)(nil),             // 7: snapws.v1.ReadHeadResponse
+	(*GetWorkspaceRequest)(nil),          // 8: snapws.v1.GetWorkspaceRequest
+	(*ListWorkspacesRequest)(nil),        // 9: snapws.v1.ListWorkspacesRequest
+	(*ListWorkspacesResponse)(nil),       // 10: snapws.v1.ListWorkspacesResponse
+	(*ReadLogRequest)(nil),               // 11: snapws.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),              // 12: snapws.v1.ReadLogResponse
+	(*ReadManifestRequest)(nil),          // 13: snapws.v1.ReadManifestRequest
+	(*ReadManifestPartRequest)(nil),      // 14: snapws.v1.ReadManifestPartRequest
+	(*ManifestPage)(nil),                 // 15: snapws.v1.ManifestPage
+	(*ReadEntriesRequest)(nil),           // 16: snapws.v1.ReadEntriesRequest
+	(*HeadEntry)(nil),                    // 17: snapws.v1.HeadEntry
+	(*ReadEntriesResponse)(nil),          // 18: snapws.v1.ReadEntriesResponse
+	(*LookupRequestRequest)(nil),         // 19: snapws.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),        // 20: snapws.v1.LookupRequestResponse
+	(*ListOpenMountsRequest)(nil),        // 21: snapws.v1.ListOpenMountsRequest
+	(*OpenMountInfo)(nil),                // 22: snapws.v1.OpenMountInfo
+	(*ListOpenMountsResponse)(nil),       // 23: snapws.v1.ListOpenMountsResponse
+	(*ReportInstanceRequest)(nil),        // 24: snapws.v1.ReportInstanceRequest
+	(*ReportInstanceResponse)(nil),       // 25: snapws.v1.ReportInstanceResponse
+	(*ListContendedPathsRequest)(nil),    // 26: snapws.v1.ListContendedPathsRequest
+	(*ContendedPath)(nil),                // 27: snapws.v1.ContendedPath
+	(*ListContendedPathsResponse)(nil),   // 28: snapws.v1.ListContendedPathsResponse
+	(*GetNodeStatusRequest)(nil),         // 29: snapws.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),        // 30: snapws.v1.GetNodeStatusResponse
+	(*CollectRequest)(nil),               // 31: snapws.v1.CollectRequest
+	(*CollectResponse)(nil),              // 32: snapws.v1.CollectResponse
+	(*VerifyRequest)(nil),                // 33: snapws.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 34: snapws.v1.VerifyResponse
+	(*AddMemberRequest)(nil),             // 35: snapws.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),          // 36: snapws.v1.RemoveMemberRequest
+	(*RevokeResponse)(nil),               // 37: snapws.v1.RevokeResponse
+	(*MembershipProgress)(nil),           // 38: snapws.v1.MembershipProgress
+	nil,                                  // 39: snapws.v1.HeadEntry.LabelsEntry
+	nil,                                  // 40: snapws.v1.OpenMountInfo.LabelsEntry
+	(*Command)(nil),                      // 41: snapws.v1.Command
+	(*Result)(nil),                       // 42: snapws.v1.Result
+	(*WorkspaceInfo)(nil),                // 43: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),               // 44: snapws.v1.GenerationInfo
+	(*Entry)(nil),                        // 45: snapws.v1.Entry
+	(*InlineChunk)(nil),                  // 46: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                   // 47: snapws.v1.NodeStatus
+	(*Membership)(nil),                   // 48: snapws.v1.Membership
+	(*MemberSettings)(nil),               // 49: snapws.v1.MemberSettings
+	(*Member)(nil),                       // 50: snapws.v1.Member
+	(*PollChangesRequest)(nil),           // 51: snapws.v1.PollChangesRequest
+	(*ReadPathRequest)(nil),              // 52: snapws.v1.ReadPathRequest
+	(*ListCheckpointsRequest)(nil),       // 53: snapws.v1.ListCheckpointsRequest
+	(*FindCommittedChangesRequest)(nil),  // 54: snapws.v1.FindCommittedChangesRequest
+	(*ListUsageRequest)(nil),             // 55: snapws.v1.ListUsageRequest
+	(*PurgeRequest)(nil),                 // 56: snapws.v1.PurgeRequest
+	(*ListContentHoldersRequest)(nil),    // 57: snapws.v1.ListContentHoldersRequest
+	(*ListPurgesRequest)(nil),            // 58: snapws.v1.ListPurgesRequest
+	(*RevokeIdentity)(nil),               // 59: snapws.v1.RevokeIdentity
+	(*PackedEntries)(nil),                // 60: snapws.v1.PackedEntries
+	(*PollChangesResponse)(nil),          // 61: snapws.v1.PollChangesResponse
+	(*ReadPathResponse)(nil),             // 62: snapws.v1.ReadPathResponse
+	(*ListCheckpointsResponse)(nil),      // 63: snapws.v1.ListCheckpointsResponse
+	(*FindCommittedChangesResponse)(nil), // 64: snapws.v1.FindCommittedChangesResponse
+	(*ListUsageResponse)(nil),            // 65: snapws.v1.ListUsageResponse
+	(*PurgePlan)(nil),                    // 66: snapws.v1.PurgePlan
+	(*PurgeResponse)(nil),                // 67: snapws.v1.PurgeResponse
+	(*ListPurgesResponse)(nil),           // 68: snapws.v1.ListPurgesResponse
 }
 var file_storage_proto_depIdxs = []int32{
-	33, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
-	34, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
-	11, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	12, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
-	35, // 4: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	36, // 5: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	37, // 6: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	38, // 7: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	37, // 8: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
-	13, // 9: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	38, // 10: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	33, // 11: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	34, // 12: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	32, // 13: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
-	18, // 14: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	21, // 15: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
-	39, // 16: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	40, // 17: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	41, // 18: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
-	40, // 19: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
-	0,  // 20: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	2,  // 21: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	3,  // 22: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	5,  // 23: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	6,  // 24: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	8,  // 25: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	10, // 26: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	12, // 27: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	15, // 28: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	17, // 29: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	20, // 30: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	23, // 31: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	25, // 32: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	27, // 33: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	29, // 34: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
-	30, // 35: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
-	1,  // 36: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	14, // 37: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	4,  // 38: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	35, // 39: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	7,  // 40: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	9,  // 41: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	11, // 42: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	14, // 43: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	16, // 44: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	19, // 45: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	22, // 46: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	24, // 47: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	26, // 48: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	28, // 49: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	31, // 50: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
-	31, // 51: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
-	36, // [36:52] is the sub-list for method output_type
-	20, // [20:36] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	41, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
+	42, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
+	15, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	16, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
+	3,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
+	42, // 5: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
+	15, // 6: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	43, // 7: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	44, // 8: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	45, // 9: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	46, // 10: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	45, // 11: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	39, // 12: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
+	17, // 13: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
+	46, // 14: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	41, // 15: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	42, // 16: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	40, // 17: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	22, // 18: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
+	27, // 19: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
+	47, // 20: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	48, // 21: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	49, // 22: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
+	50, // 23: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	48, // 24: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	0,  // 25: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
+	2,  // 26: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	4,  // 27: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	8,  // 28: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	9,  // 29: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	11, // 30: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	13, // 31: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	14, // 32: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
+	51, // 33: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
+	52, // 34: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
+	16, // 35: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	6,  // 36: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
+	19, // 37: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	21, // 38: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	53, // 39: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	54, // 40: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
+	26, // 41: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	24, // 42: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
+	29, // 43: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	55, // 44: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	56, // 45: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
+	57, // 46: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
+	58, // 47: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
+	31, // 48: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	33, // 49: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	35, // 50: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	36, // 51: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	59, // 52: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
+	1,  // 53: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	18, // 54: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	5,  // 55: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	43, // 56: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	10, // 57: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	12, // 58: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	15, // 59: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	60, // 60: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
+	61, // 61: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
+	62, // 62: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
+	18, // 63: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	7,  // 64: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
+	20, // 65: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	23, // 66: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	63, // 67: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	64, // 68: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
+	28, // 69: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	25, // 70: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
+	30, // 71: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	65, // 72: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	66, // 73: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
+	67, // 74: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
+	68, // 75: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
+	32, // 76: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	34, // 77: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	38, // 78: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	38, // 79: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	37, // 80: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
+	53, // [53:81] is the sub-list for method output_type
+	25, // [25:53] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -2024,16 +2693,23 @@ func file_storage_proto_init() {
 	if File_storage_proto != nil {
 		return
 	}
+	file_checkpoint_proto_init()
 	file_cluster_proto_init()
 	file_command_proto_init()
 	file_common_proto_init()
+	file_purge_proto_init()
+	file_files_proto_init()
+	file_state_proto_init()
+	file_usage_proto_init()
+	file_watch_proto_init()
+	file_storage_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

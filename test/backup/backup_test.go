@@ -18,15 +18,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/backup"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/admin/backup"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 var updateFixture = flag.Bool("update-fixture", false, "write testdata/version1; only for a format that no release has written")
 
 func createBackup(t *testing.T, cluster *testcluster.Cluster, location string, flags ...string) backup.Summary {
-	output, exitCode := cluster.RunCLI(cluster.Executors[0], append([]string{"backup", "create", location, "--json", "--identity-dir", cluster.Storage[0].IdentityDirectory}, flags...)...)
+	output, exitCode := cluster.RunCLI(cluster.Executors[0],
+		append([]string{"backup", "create", location, "--json", "--identity-dir", cluster.Storage[0].IdentityDirectory}, flags...)...)
 	require.Zero(t, exitCode, output)
 	var summary backup.Summary
 	require.NoError(t, json.Unmarshal([]byte(output), &summary))
@@ -163,7 +164,8 @@ func TestFixtureRestoresAndDamageIsRefused(t *testing.T) {
 			data = []byte(`{"format_version": 2, "new_field": 1}`)
 		}
 		require.NoError(t, os.WriteFile(objects[0], data, 0o600))
-		output, exitCode := cluster.RunCLI(cluster.Executors[0], "dev", "up", "--json", "--detach", "--storage=1", "--dir", cluster.NewPath(), "--backup", name, "--backup-location", damaged)
+		output, exitCode := cluster.RunCLI(cluster.Executors[0], "dev", "up", "--json", "--detach",
+			"--storage=1", "--dir", cluster.NewPath(), "--backup", name, "--backup-location", damaged)
 		require.Equal(t, 1, exitCode)
 		require.Contains(t, output, expected)
 	}
@@ -182,6 +184,6 @@ func TestImportResumes(t *testing.T) {
 	require.NoError(t, os.Rename(filepath.Join(parent, "b c"), filepath.Join(parent, "b")))
 	output, exitCode = cluster.RunCLI(cluster.Executors[0], "import", parent, "--prefix=team/")
 	require.Zero(t, exitCode)
-	require.Regexp(t, `existing +team/a\s+created +team/b`, output)
+	require.Regexp(t, `identical +team/a\s+created +team/b`, output)
 	require.NoError(t, tree.Compare(filepath.Join(parent, "b"), cluster.Mount(cluster.Executors[0], "team/b", client.MountOptions{}).Path))
 }

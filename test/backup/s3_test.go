@@ -13,7 +13,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/objectstore"
+	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -31,7 +31,8 @@ func startS3Server(t *testing.T) string {
 	arguments := []string{"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=512", "-s3", "-s3.config=" + identities, "-s3.port.iceberg=0"}
 	var listeners []net.Listener
-	for _, name := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+	portFlags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
+	for _, name := range portFlags {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		listeners, arguments = append(listeners, listener), append(arguments, fmt.Sprintf("-%s=%d", name, listener.Addr().(*net.TCPAddr).Port))

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench"
+	"github.com/quillfern/snapws/internal/dev/bench"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 

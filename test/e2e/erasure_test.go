@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -180,7 +180,9 @@ func TestResizingFailsNoRequest(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		err = tree.WriteFile(mount.Path, tree.File{Path: name, Mode: 0o644, Modified: time.Now(), Content: tree.Content{Seed: uint64(runCount.Add(1)), Size: 600_000}})
+		err = tree.WriteFile(mount.Path, tree.File{
+			Path: name, Mode: 0o644, Modified: time.Now(), Content: tree.Content{Seed: uint64(runCount.Add(1)), Size: 600_000},
+		})
 		if err == nil {
 			_, err = executor.Commit(t.Context(), mount.Path, client.CommitOptions{})
 		}
@@ -283,7 +285,8 @@ func BenchmarkRedundancyPolicy(b *testing.B) {
 				start := time.Now()
 				victim.Restart()
 				metrics["repair-s"] = time.Since(start).Seconds()
-				metrics["repair-read-MB"], metrics["repair-written-MB"] = victim.ReadMetric("snapws_fetch_bytes_total")/1e6, victim.ReadMetric("snapws_pack_written_bytes_total")/1e6
+				metrics["repair-read-MB"] = victim.ReadMetric("snapws_fetch_bytes_total") / 1e6
+				metrics["repair-written-MB"] = victim.ReadMetric("snapws_pack_written_bytes_total") / 1e6
 				for unit, value := range metrics {
 					b.ReportMetric(value, unit)
 				}

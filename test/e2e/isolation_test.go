@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -56,7 +56,7 @@ func TestMountHiddenFromItsCallerIsRefused(t *testing.T) {
 		cluster.Create("ws", "")
 		parent, executor := cluster.NewDirectory(), cluster.Executors[0]
 		command := exec.CommandContext(t.Context(), "sh", "-c", `mount -t tmpfs private "$1" && mkdir "$1/run" && "$0" mount ws "$1/run"
-			"$0" mount ws "$1/absent"; TMPDIR="$1/absent" "$0" run ws -- true`, cluster.Binary, parent)
+			"$0" mount ws "$1/absent"; TMPDIR="$1/absent" "$0" run ws --no-isolation -- true; TMPDIR="$1/isolated" "$0" run ws -- true`, cluster.Binary, parent)
 		command.Env, command.SysProcAttr = append(os.Environ(), "SNAPWS_SOCKET="+executor.Socket), &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
 		output, err := command.CombinedOutput()
 		require.Error(t, err)
@@ -64,6 +64,7 @@ func TestMountHiddenFromItsCallerIsRefused(t *testing.T) {
 			require.Contains(t, string(output), "has another directory at "+strconv.Quote(path))
 		}
 		require.Contains(t, string(output), "the mount is not visible here")
+		require.Contains(t, string(output), `has another directory at "`+parent+"/isolated/")
 		mounts, err := executor.Client.ListMounts(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, mounts)
@@ -91,7 +92,8 @@ func TestGitAndSQLiteWorkInMount(t *testing.T) {
 		echo '/data.db*' > .gitignore; mkdir -p old; echo line >> old/file; git add -A; git commit -qm add
 		git mv old "new$(git rev-list --count HEAD)"; git commit -qm rename; git gc -q
 		sqlite3 data.db 'pragma journal_mode = wal; create table if not exists item (value); insert into item values (randomblob(400000))'`
-	const check = `git fsck --strict --no-dangling; git status --porcelain; git rev-list --count HEAD; sqlite3 data.db 'pragma integrity_check; select count(*) from item'`
+	const check = `git fsck --strict --no-dangling; git status --porcelain; git rev-list --count HEAD; ` +
+		`sqlite3 data.db 'pragma integrity_check; select count(*) from item'`
 	for _, tool := range []string{"git", "sqlite3"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skip(err)

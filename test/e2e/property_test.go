@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/history"
 	"github.com/quillfern/snapws/test/testcluster"
 	"github.com/quillfern/snapws/test/workload"
@@ -21,7 +21,7 @@ var (
 	seedCount = flag.Uint64("seeds", 4, "number of seeds of the property test")
 )
 
-// Two mounts on two executors take turns at random edits, commits and rebases. Every edit also goes to a
+// Two mounts on two executors alternate at random edits, commits, rebases and migrations. Every edit also goes to a
 // plain directory, and the history checker compares each verdict, status and later mount with its model.
 func TestRandomEditsMatchModel(t *testing.T) {
 	const stepCount = 30
@@ -43,8 +43,12 @@ func TestRandomEditsMatchModel(t *testing.T) {
 					sessions[index].Close(t.Context())
 				}
 				executor := &workload.Executor{Name: cluster.Executors[index].Name, Client: cluster.Executors[index].Client}
-				driver := &workload.Driver{History: record, Executor: executor, Random: random, NewPath: cluster.NewPath, CallTimeouts: []time.Duration{testcluster.WaitTimeout}}
-				if sessions[index] = driver.OpenSession(t.Context(), workspace, client.MountOptions{Lazy: random.IntN(4) == 0}); sessions[index] == nil {
+				driver := &workload.Driver{
+					History: record, Executor: executor, Random: random, NewPath: cluster.NewPath, CallTimeouts: []time.Duration{testcluster.WaitTimeout},
+				}
+				other := cluster.Executors[1-index]
+				driver.Peers = []*workload.Executor{executor, {Name: other.Name, Client: other.Client}}
+				if sessions[index] = driver.OpenSession(t.Context(), workspace, client.MountOptions{Complete: random.IntN(4) == 0}); sessions[index] == nil {
 					require.FailNow(t, "the mount failed", "seed %d: %v %v", seed, record.CountOutcomes(), record.Check())
 				}
 			}
@@ -67,8 +71,10 @@ func TestRandomEditsMatchModel(t *testing.T) {
 		t.Log(totals)
 		require.Positive(t, totals["commit succeeded"])
 		require.Positive(t, totals["commit refused"])
-		for _, kind := range []history.Kind{history.Commit, history.Status, history.Rebase} {
-			require.Zero(t, totals[fmt.Sprintf("%s %s", kind, history.NotApplied)], "a %s failed without a fault", kind)
+		for _, kind := range []history.Kind{history.Commit, history.Status, history.Rebase, history.Checkpoint, history.Resume} {
+			// The checker has confirmed that each invalid commit had a precondition that leaves the mount or loops.
+			invalidCount := totals[fmt.Sprintf("%s call %s", kind, client.ErrInvalidArgument)]
+			require.Equal(t, invalidCount, totals[fmt.Sprintf("%s %s", kind, history.NotApplied)], "a %s failed without a fault", kind)
 		}
 	})
 }

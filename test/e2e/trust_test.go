@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 	"github.com/quillfern/snapws/test/testcluster"
 )
@@ -41,5 +41,5 @@ func TestEndpointsRefuseTheWrongRole(t *testing.T) {
 		requireRefusal(executor, storage, pbconnect.StorageServiceProposeProcedure, `{"command": {"`+operation+`": {}}}`)
 	}
 	requireRefusal(storage, storage, pbconnect.TrackerServiceAnnounceProcedure, "{}")
-	requireRefusal(storage, executor, pbconnect.PeerServiceReadPeerManifestProcedure, "{}")
+	requireRefusal(storage, executor, pbconnect.PeerServiceReadPeerChunksProcedure, "{}")
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -121,7 +121,8 @@ func TestSmallCacheStaysWithinItsLimit(t *testing.T) {
 		}
 	})
 	output, exitCode := cluster.RunCLI(cluster.Executors[0], "bench", "--dir", cluster.Directory, "--placement", "random", "--rate", "30",
-		"--workspaces", strconv.Itoa(workspaceCount), "--mean-size", strconv.Itoa(meanSize), "--run-time", "300ms", "--warmup", "0s", "--duration", trafficDuration.String())
+		"--workspaces", strconv.Itoa(workspaceCount), "--mean-size", strconv.Itoa(meanSize),
+		"--run-time", "300ms", "--warmup", "0s", "--duration", trafficDuration.String())
 	cancel()
 	group.Wait()
 	t.Logf("peak cache size: %d of %d bytes\n%s", peak, limit, output)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -55,9 +55,9 @@ func BenchmarkColdMount(b *testing.B) {
 		} else {
 			holder.Wipe()
 		}
-		for _, lazy := range []bool{false, true} {
+		for _, isComplete := range []bool{false, true} {
 			for _, reads := range []struct{ count, threadCount int }{{100, 1}, {*fileCount, 8}} {
-				b.Run(fmt.Sprintf("from=%s/lazy=%t/files=%d", origin, lazy, reads.count), func(b *testing.B) {
+				b.Run(fmt.Sprintf("from=%s/complete=%t/files=%d", origin, isComplete, reads.count), func(b *testing.B) {
 					var mountTime time.Duration
 					for b.Loop() {
 						b.StopTimer()
@@ -65,7 +65,7 @@ func BenchmarkColdMount(b *testing.B) {
 						executor.Restart()
 						b.StartTimer()
 						start := time.Now()
-						mount := cluster.Mount(executor, "ws", client.MountOptions{Lazy: lazy})
+						mount := cluster.Mount(executor, "ws", client.MountOptions{Complete: isComplete})
 						mountTime += time.Since(start)
 						readFiles(b, mount.Path, reads.count, reads.threadCount)
 					}
@@ -90,7 +90,7 @@ func BenchmarkExecutorMemory(b *testing.B) {
 		require.NoError(b, os.RemoveAll(source))
 	}
 	mountOnce := func(workspace string) {
-		mount := cluster.Mount(executor, workspace, client.MountOptions{})
+		mount := cluster.Mount(executor, workspace, client.MountOptions{Complete: true})
 		require.NoError(b, executor.Client.Unmount(b.Context(), mount.Path, client.UnmountOptions{}))
 	}
 	mountOnce("large")

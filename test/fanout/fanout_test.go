@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -32,7 +32,8 @@ var (
 const (
 	storageCount = 5
 	// A fresh pack has one replica more than the failures that storageCount nodes tolerate.
-	replicaCount = storageCount/2 + 1
+	replicaCount  = storageCount/2 + 1
+	maxHedgeBytes = 1 << 20
 )
 
 // fanOut is one workspace that was imported by an executor that has since stopped.
@@ -77,7 +78,7 @@ func (f *fanOut) startMounts() (finish func(victims ...*testcluster.Node)) {
 	for index, executor := range f.executors {
 		f.paths[index] = f.cluster.NewPath()
 		mounts[index].Go(func() error {
-			_, err := executor.Client.Mount(ctx, "ws", f.paths[index], client.MountOptions{})
+			_, err := executor.Client.Mount(ctx, "ws", f.paths[index], client.MountOptions{Complete: true})
 			f.durations[index] = time.Since(start)
 			return err
 		})
@@ -110,7 +111,8 @@ func (f *fanOut) startMounts() (finish func(victims ...*testcluster.Node)) {
 
 // measureTraffic returns what storage sent and the most that one executor received, manifests included, in compressed sizes.
 func (f *fanOut) measureTraffic() (sent, maxReceived float64) {
-	sent = sumMetric(f.cluster.Storage, "snapws_pack_sent_bytes_total", "role=executor") + sumMetric(f.executors, "snapws_fetch_manifest_bytes_total", "source=storage")
+	sent = sumMetric(f.cluster.Storage, "snapws_pack_sent_bytes_total", "role=executor") + sumMetric(f.executors,
+		"snapws_fetch_manifest_bytes_total", "source=storage")
 	for _, executor := range f.executors {
 		maxReceived = max(maxReceived, executor.ReadMetric("snapws_fetch_bytes_total")+executor.ReadMetric("snapws_fetch_manifest_bytes_total"))
 	}
@@ -130,7 +132,6 @@ func TestStorageSendsOneCopyPerZone(t *testing.T) {
 	require.Greater(t, sent, 2.9)
 	var hedged float64
 	if !*checksTargets {
-		const maxHedgeBytes = 1 << 20
 		hedged = sumMetric(f.executors, "snapws_pack_hedges_total") * maxHedgeBytes / f.compressedBytes
 	}
 	require.LessOrEqual(t, sent, 3.3+hedged)
@@ -149,6 +150,29 @@ func TestStorageSendsOneCopyPerZone(t *testing.T) {
 		require.NoError(t, err)
 		return len(locations) == len(f.executors) && locations[len(locations)-1].Complete
 	})
+}
+
+// Each mount asks storage for the locations of its chunks and probes one, and leaves the rest to the zone's first download.
+func TestBackgroundDownloadsTakeOneCopyPerZone(t *testing.T) {
+	f := startFanOut(t, "--peer-timeout=1m")
+	var mounts errgroup.Group
+	for _, executor := range f.executors {
+		path := f.cluster.NewPath()
+		mounts.Go(func() error {
+			_, err := executor.Client.Mount(t.Context(), "ws", path, client.MountOptions{})
+			return err
+		})
+	}
+	require.NoError(t, mounts.Wait())
+	testcluster.WaitUntil(t, "every executor is complete", func() bool {
+		locations, err := f.executors[0].Client.Locate(t.Context(), "ws")
+		require.NoError(t, err)
+		return len(locations) == len(f.executors) && locations[len(locations)-1].Complete
+	})
+	sent, maxReceived := f.measureTraffic()
+	hedged := sumMetric(f.executors, "snapws_pack_hedges_total") * maxHedgeBytes / f.compressedBytes
+	require.LessOrEqual(t, sent, 3.3+hedged)
+	require.LessOrEqual(t, maxReceived, 1.1+hedged)
 }
 
 func TestWithoutPeerSharingStorageSendsEveryCopy(t *testing.T) {
@@ -196,7 +220,8 @@ func TestFaultsDuringATransferCostTimeOnly(t *testing.T) {
 
 			survivors := slices.DeleteFunc(slices.Clone(f.executors), func(node *testcluster.Node) bool { return slices.Contains(victims, node) })
 			failureCount := sumMetric(survivors, "snapws_peer_failures_total")
-			t.Logf("%.0f sources were abandoned; the survivors received %.2fx from storage", failureCount, sumMetric(survivors, "snapws_fetch_bytes_total", "source=storage")/f.compressedBytes)
+			t.Logf("%.0f sources were abandoned; the survivors received %.2fx from storage",
+				failureCount, sumMetric(survivors, "snapws_fetch_bytes_total", "source=storage")/f.compressedBytes)
 			require.NotZero(t, failureCount, "the faults missed the transfer")
 			for _, node := range append(victims, tracker) {
 				node.Kill()
@@ -211,7 +236,8 @@ func TestPeerThatSendsWrongBytesCostsTimeOnly(t *testing.T) {
 	require.NoError(t, err)
 	const statement = "frame.Index = uint32(index)"
 	require.Contains(t, string(source), statement)
-	patched := strings.Replace(string(source), statement, statement+"\nif index == 9 { frame.Data = slices.Clone(frame.Data); frame.Data[len(frame.Data)/2] ^= 1 }", 1)
+	patched := strings.Replace(string(source), statement,
+		statement+"\nif index == 9 { frame.Data = slices.Clone(frame.Data); frame.Data[len(frame.Data)/2] ^= 1 }", 1)
 	binary := testcluster.BuildPatchedBinary(t, map[string]string{path: patched})
 
 	f := startFanOut(t)

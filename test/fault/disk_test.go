@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -29,9 +29,13 @@ type disk struct {
 
 // attachDisk moves the data directory of a stopped node onto a new disk.
 func attachDisk(t testing.TB, node *testcluster.Node) *disk {
+	return attachDiskOfSize(t, node, diskSize)
+}
+
+func attachDiskOfSize(t testing.TB, node *testcluster.Node, size string, mkfsArguments ...string) *disk {
 	parent := filepath.Dir(node.DataDirectory)
 	d := &disk{t, filepath.Join(parent, "disk.img"), filepath.Join(parent, "disk")}
-	testcluster.RunTool(t, "mkfs.ext4", "-q", "-m", "0", "-E", "lazy_itable_init=1,lazy_journal_init=1", d.image, diskSize)
+	testcluster.RunTool(t, "mkfs.ext4", append(mkfsArguments, "-q", "-m", "0", "-E", "lazy_itable_init=1,lazy_journal_init=1", d.image, size)...)
 	require.NoError(t, os.Mkdir(d.mountPoint, 0o755))
 	d.mountImage()
 	require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))

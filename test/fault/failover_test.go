@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quillfern/snapws/internal/bench"
+	"github.com/quillfern/snapws/internal/dev/bench"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -51,6 +51,20 @@ func BenchmarkFailover(b *testing.B) {
 	}
 }
 
+// playInBackground plays the whole trace from start. Its result waits for the end.
+func playInBackground(b *testing.B, traffic bench.Traffic, target bench.Target, start time.Time) (waitForRecord func() *bench.Record) {
+	var record *bench.Record
+	var player errgroup.Group
+	player.Go(func() (err error) {
+		record, err = bench.PlayTrace(b.Context(), traffic, target, bench.WholeTrace, start)
+		return err
+	})
+	return func() *bench.Record {
+		require.NoError(b, player.Wait())
+		return record
+	}
+}
+
 func measureFailover(b *testing.B, cluster *testcluster.Cluster, inject func()) {
 	traffic := bench.Traffic{
 		Seed: *seed, Prefix: "bench", WorkspaceCount: 50, MeanWorkspaceBytes: 2_000_000, RunsPerSecond: 111,
@@ -60,17 +74,11 @@ func measureFailover(b *testing.B, cluster *testcluster.Cluster, inject func()) 
 	target.AddCluster(cluster.Dev)
 	require.NoError(b, bench.CreateWorkspaces(b.Context(), traffic, target, bench.WholeTrace))
 	start := time.Now().Add(time.Second)
-	var record *bench.Record
-	var player errgroup.Group
-	player.Go(func() (err error) {
-		record, err = bench.PlayTrace(b.Context(), traffic, target, bench.WholeTrace, start)
-		return err
-	})
+	waitForRecord := playInBackground(b, traffic, target, start)
 	time.Sleep(time.Until(start.Add(traffic.Warmup + time.Second)))
 	inject()
 	require.True(b, time.Now().Before(start.Add(traffic.Warmup+traffic.Duration)), "the fault outlasted the measured period")
-	require.NoError(b, player.Wait())
-	report, err := bench.BuildReport(b.Context(), target, []*bench.Record{record})
+	report, err := bench.BuildReport(b.Context(), target, []*bench.Record{waitForRecord()})
 	require.NoError(b, err)
 	require.True(b, report.OK, "%q %q", report.Violations, report.Errors)
 	b.ReportMetric(0, "ns/op")

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"flag"
+	"os"
 	"regexp"
 	"slices"
 	"testing"
@@ -36,9 +37,16 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		config.binary, config.hasClockSteps, config.workersPerExecutor, maxHoldTime = buildClockBinary(t), true, 5, 4*time.Second
 	}
 	s := startSuite(t, config)
+	s.startFileWorkers()
 	s.waitForRecovery()
+	s.waitForFileCalls()
 	deadline := time.Now().Add(*duration)
 	s.injectFaults(selectFaults(t, *faultPattern), maxHoldTime, func() bool { return s.countFaults() >= *faultCount && time.Now().After(deadline) })
 	require.NoError(t, s.checkHistory())
 	s.checkStorage()
+	if testcluster.HasPrivilege() && os.Getenv("SNAPWS_TEST_BINARY") == "" {
+		for _, executor := range s.cluster.Executors[:2] {
+			require.Positive(t, s.executors[executor].IncompleteMountCount.Load(), "incomplete mounts on %s", executor.Name)
+		}
+	}
 }

@@ -51,6 +51,12 @@ var faults = []fault{
 	{"power-loss", func(s *suite) func() { return s.cutPower(s.claimSome(s.cluster.ListNodes(), 1+s.random.IntN(3))) }},
 	{"power-loss-cluster", func(s *suite) func() { return s.cutPower(s.claimAll(s.cluster.ListNodes())) }},
 	{"clock-step", (*suite).stepClock},
+	{"executor-partition", (*suite).blockExecutorLinks},
+	{"drop-large-packets", func(s *suite) func() {
+		s.targets = s.findLeader()
+		return s.network.dropLargePackets(s.targets, s.cluster.ListNodes())
+	}},
+	{"kill-device-server", (*suite).killDeviceServer},
 }
 
 // chooseSome returns up to count random nodes.
@@ -120,7 +126,9 @@ func (s *suite) killNodes(nodes []*node) func() {
 		if s.backupTimes[n].IsZero() || s.random.IntN(4) == 0 {
 			if executor := s.executors[n]; executor != nil {
 				// Runs go on writing to their upper directories without the executor.
-				executor.RunExclusively(func() { n.SaveDisk(getBackupPath(n)) })
+				if !executor.TryExclusively(func() { n.SaveDisk(getBackupPath(n)) }) {
+					continue
+				}
 			} else {
 				n.SaveDisk(getBackupPath(n))
 			}
@@ -131,6 +139,15 @@ func (s *suite) killNodes(nodes []*node) func() {
 }
 
 func getBackupPath(n *node) string { return filepath.Join(filepath.Dir(n.LogFile), "backup") }
+
+func (s *suite) killDeviceServer() (heal func()) {
+	for _, n := range s.claimSome(slices.DeleteFunc(slices.Clone(s.cluster.Executors), func(n *node) bool { return n.FindDeviceServer() == 0 }), 1) {
+		heal = s.executors[n].ToggleDeviceServerLoss
+		s.executors[n].ToggleDeviceServerLoss()
+		n.KillDeviceServer()
+	}
+	return heal
+}
 
 func (s *suite) stopNode() func() {
 	nodes := s.claimSome(s.cluster.ListNodes(), 1)
@@ -162,6 +179,20 @@ func (s *suite) blockOneWay() func() {
 		return s.network.blockLinks(s.targets, others)
 	}
 	return s.network.blockLinks(others, s.targets)
+}
+
+// blockExecutorLinks cuts some executors off from the leader and perhaps another storage node, in one direction or both.
+func (s *suite) blockExecutorLinks() func() {
+	executors := s.chooseSome(s.cluster.Executors, 1+s.random.IntN(3))
+	storage := append(s.findLeader(), s.chooseSome(s.cluster.Storage, s.random.IntN(2))...)
+	s.targets = slices.Concat(executors, storage)
+	switch s.random.IntN(3) {
+	case 0:
+		return s.network.blockLinks(executors, storage)
+	case 1:
+		return s.network.blockLinks(storage, executors)
+	}
+	return s.network.partition(executors, storage)
 }
 
 func (s *suite) dropReplies() func() {
@@ -209,7 +240,7 @@ func (s *suite) replaceExecutorDisk(isOld bool) func() {
 	nodes := s.claimSome(s.listCandidates(s.cluster.Executors, isOld, minBackupAge), 1)
 	for _, n := range nodes {
 		n.Kill()
-		s.executors[n].LoseMounts(func() { s.replaceDisk(n, isOld) })
+		s.executors[n].LoseMounts(n.KillDeviceServer, func() { s.replaceDisk(n, isOld) })
 	}
 	return forEach(nodes, (*node).Start)
 }
@@ -230,11 +261,13 @@ func (s *suite) damagePacks() func() {
 // damageCache changes cache files while the executor runs, or while it is down.
 func (s *suite) damageCache() (heal func()) {
 	for _, n := range s.claimSome(s.cluster.Executors, 1) {
-		if s.random.IntN(2) == 0 {
-			n.Kill()
-		}
-		s.executors[n].DamageMounts(func() { damageFiles(s.random, filepath.Join(n.DataDirectory, "cache"), 3, true) })
-		heal = n.Start
+		s.isDeferred = !s.executors[n].TryDamageMounts(func() {
+			if s.random.IntN(2) == 0 {
+				n.Kill()
+			}
+			damageFiles(s.random, filepath.Join(n.DataDirectory, "cache"), 3, true)
+			heal = n.Start
+		})
 	}
 	return heal
 }
@@ -260,7 +293,7 @@ func (s *suite) cutPower(nodes []*node) func() {
 	s.killTogether(nodes)
 	for _, n := range nodes {
 		if executor := s.executors[n]; executor != nil {
-			executor.LoseMounts(s.disks[n].cutPower)
+			executor.LoseMounts(n.KillDeviceServer, s.disks[n].cutPower)
 		} else {
 			s.disks[n].cutPower()
 		}

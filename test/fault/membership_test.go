@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 

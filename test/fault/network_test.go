@@ -14,11 +14,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 
-	"github.com/quillfern/snapws/internal/pidfile"
+	"github.com/quillfern/snapws/internal/platform/pidfile"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 type link struct{ from, to *testcluster.Node }
+
+// maxSmallPacketBytes is the most that a link passes in one read while it drops large packets.
+const maxSmallPacketBytes = 1000
 
 // network puts a TCP proxy in front of each node, and needs no privilege.
 //
@@ -29,11 +32,11 @@ type network struct {
 	mutex   sync.Mutex
 	changed *sync.Cond
 	nodes   []*testcluster.Node
-	// blockCounts and dropCounts count the active faults, which may overlap.
-	blockCounts map[link]int
-	dropCounts  map[*testcluster.Node]int
-	isClosed    bool
-	relays      sync.WaitGroup
+	// The counts are of the active faults, which may overlap.
+	blockCounts, largeBlockCounts map[link]int
+	dropCounts                    map[*testcluster.Node]int
+	isClosed                      bool
+	relays                        sync.WaitGroup
 
 	// owners maps the targets of the nodes' file descriptors, as of scanTime, to the nodes.
 	scanMutex sync.Mutex
@@ -43,7 +46,7 @@ type network struct {
 
 // newNetwork must be called before the cluster's nodes start.
 func newNetwork(t testing.TB, cluster *testcluster.Cluster) *network {
-	n := &network{t: t, blockCounts: map[link]int{}, dropCounts: map[*testcluster.Node]int{}}
+	n := &network{t: t, blockCounts: map[link]int{}, largeBlockCounts: map[link]int{}, dropCounts: map[*testcluster.Node]int{}}
 	n.changed = sync.NewCond(&n.mutex)
 	t.Cleanup(func() {
 		n.update(func() { n.isClosed = true })
@@ -85,11 +88,26 @@ func (n *network) update(change func()) {
 
 // blockLinks stops what senders send to receivers, until the returned function is called.
 func (n *network) blockLinks(senders, receivers []*testcluster.Node) (heal func()) {
+	return n.addLinkFault(n.blockCounts, senders, receivers)
+}
+
+// blockLargePackets stops each connection from senders to receivers at its first large packet, which TCP would retransmit.
+func (n *network) blockLargePackets(senders, receivers []*testcluster.Node) (heal func()) {
+	return n.addLinkFault(n.largeBlockCounts, senders, receivers)
+}
+
+// dropLargePackets is blockLargePackets in both directions.
+func (n *network) dropLargePackets(left, right []*testcluster.Node) (heal func()) {
+	healForward, healBackward := n.blockLargePackets(left, right), n.blockLargePackets(right, left)
+	return func() { healForward(); healBackward() }
+}
+
+func (n *network) addLinkFault(counts map[link]int, senders, receivers []*testcluster.Node) (heal func()) {
 	addCounts := func(count int) {
 		for _, sender := range senders {
 			for _, receiver := range receivers {
 				if sender != receiver {
-					n.blockCounts[link{sender, receiver}] += count
+					counts[link{sender, receiver}] += count
 				}
 			}
 		}
@@ -111,10 +129,10 @@ func (n *network) dropReplies(server *testcluster.Node) (heal func()) {
 }
 
 // waitForLink returns whether bytes may pass, once the link is not blocked.
-func (n *network) waitForLink(direction link, isReply bool) bool {
+func (n *network) waitForLink(direction link, byteCount int, isReply bool) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for n.blockCounts[direction] > 0 && !n.isClosed {
+	for (n.blockCounts[direction] > 0 || n.largeBlockCounts[direction] > 0 && byteCount > maxSmallPacketBytes) && !n.isClosed {
 		n.changed.Wait()
 	}
 	isDropped := isReply && n.dropCounts[direction.from] > 0 && direction.to != nil && direction.to.Client != nil && rand.IntN(4) == 0
@@ -124,7 +142,7 @@ func (n *network) waitForLink(direction link, isReply bool) bool {
 func (n *network) relayConnection(front net.Conn, server *testcluster.Node, backendAddress string) {
 	defer front.Close()
 	source := n.findSource(front)
-	if !n.waitForLink(link{source, server}, false) {
+	if !n.waitForLink(link{source, server}, 0, false) {
 		return
 	}
 	back, err := net.Dial("tcp", backendAddress)
@@ -138,7 +156,7 @@ func (n *network) relayConnection(front net.Conn, server *testcluster.Node, back
 		defer func() { ended <- struct{}{} }()
 		for buffer := make([]byte, 64<<10); ; {
 			count, readErr := from.Read(buffer)
-			if !n.waitForLink(direction, isReply) {
+			if !n.waitForLink(direction, count, isReply) {
 				return
 			}
 			if _, err := to.Write(buffer[:count]); errors.Join(readErr, err) != nil {

@@ -14,9 +14,9 @@ import (
 )
 
 // startOnOwnDisks starts three storage nodes and one executor, and mounts an empty workspace.
-func startOnOwnDisks(t *testing.T) (*testcluster.Cluster, map[*node]*disk, client.Mount) {
+func startOnOwnDisks(t *testing.T, executorFlags ...string) (*testcluster.Cluster, map[*node]*disk, client.Mount) {
 	testcluster.RequirePrivilege(t)
-	cluster, disks := testcluster.Init(t, testcluster.Config{ExecutorCount: 1}), map[*node]*disk{}
+	cluster, disks := testcluster.Init(t, testcluster.Config{ExecutorCount: 1, ExecutorFlags: executorFlags}), map[*node]*disk{}
 	for _, n := range cluster.ListNodes() {
 		disks[n] = attachDisk(t, n)
 	}
@@ -61,7 +61,7 @@ func TestFullStorageDisksGiveNoSpaceAndRecover(t *testing.T) {
 }
 
 func TestExecutorStartsAndUnmountsAfterARunFilledItsDisk(t *testing.T) {
-	cluster, disks, mount := startOnOwnDisks(t)
+	cluster, disks, mount := startOnOwnDisks(t, "--mount-size-limit", "none")
 	executor := cluster.Executors[0]
 	require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "large"), make([]byte, 64<<20), 0o644))
 	disks[executor].syncFiles()

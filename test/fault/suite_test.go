@@ -21,7 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/history"
 	"github.com/quillfern/snapws/test/testcluster"
 	"github.com/quillfern/snapws/test/workload"
@@ -37,7 +37,8 @@ const (
 var workspaces = []string{hotWorkspace, restoredWorkspace, bulkWorkspace}
 
 // callTimeouts includes some so short that a call is cut off at a random step.
-var callTimeouts = append(slices.Repeat([]time.Duration{10 * time.Second, 10 * time.Second, time.Second}, 8), 3*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
+var callTimeouts = append(slices.Repeat([]time.Duration{10 * time.Second, 10 * time.Second, time.Second}, 8),
+	3*time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
 
 type suiteConfig struct {
 	seed               uint64
@@ -69,6 +70,8 @@ type suite struct {
 	lossyNodes     map[*node]bool
 	nodeWithDamage *node
 	faultCounts    map[string]int
+	// isDeferred is set by a fault that must wait until the others of its round have healed.
+	isDeferred bool
 }
 
 // startSuite starts five storage nodes that collect and re-encode all the time, and three executors under load.
@@ -77,6 +80,9 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 		suiteConfig: config, t: t, random: rand.New(rand.NewPCG(config.seed, 0)), history: history.New(),
 		disks: map[*node]*disk{}, executors: map[*node]*workload.Executor{},
 		backupTimes: map[*node]time.Time{}, lossyNodes: map[*node]bool{}, faultCounts: map[string]int{},
+	}
+	if config.binary == "" && os.Getenv("SNAPWS_TEST_BINARY") == "" {
+		config.binary = buildSuiteBinary(t, map[string]string{})
 	}
 	s.cluster = testcluster.Init(t, testcluster.Config{
 		StorageCount: cmp.Or(config.storageCount, 5), ExecutorCount: 3, Binary: config.binary,
@@ -87,6 +93,7 @@ func startSuite(t *testing.T, config suiteConfig) *suite {
 	for _, n := range s.cluster.ListNodes() {
 		s.prepareNode(n)
 	}
+	s.cluster.Executors[1].Environment = append(s.cluster.Executors[1].Environment, loopVariable+"=1")
 	s.cluster.StartAll()
 	for _, workspace := range workspaces {
 		source := s.cluster.NewDirectory()
@@ -110,8 +117,7 @@ func (s *suite) prepareNode(n *node) {
 		s.disks[n] = attachDisk(s.t, n)
 	}
 	if n.Client != nil {
-		s.executors[n] = &workload.Executor{Name: n.Name, Client: n.Client, HasOutages: true}
-		n.OnShutdown = s.executors[n].ToggleShutdown
+		s.executors[n] = &workload.Executor{Name: n.Name, Client: n.Client}
 	}
 }
 
@@ -120,22 +126,26 @@ func (s *suite) newDriver(executor *node, timeouts []time.Duration) *workload.Dr
 	return &workload.Driver{History: s.history, Executor: s.executors[executor], Random: random, NewPath: s.cluster.NewPath, CallTimeouts: timeouts}
 }
 
-func (s *suite) startWorkers() {
-	startWorker := func(driver *workload.Driver, play func(context.Context, *workload.Driver)) {
-		s.workers.Go(func() {
-			for !s.isStopping.Load() {
-				ctx, cancel := context.WithTimeout(s.t.Context(), 2*testcluster.WaitTimeout)
-				play(ctx, driver)
-				cancel()
-			}
-		})
+func (s *suite) startWorker(driver *workload.Driver, play func(context.Context, *workload.Driver)) {
+	for _, executor := range s.cluster.Executors {
+		driver.Peers = append(driver.Peers, s.executors[executor])
 	}
+	s.workers.Go(func() {
+		for !s.isStopping.Load() {
+			ctx, cancel := context.WithTimeout(s.t.Context(), 2*testcluster.WaitTimeout)
+			play(ctx, driver)
+			cancel()
+		}
+	})
+}
+
+func (s *suite) startWorkers() {
 	for _, executor := range s.cluster.Executors {
 		for range s.workersPerExecutor {
-			startWorker(s.newDriver(executor, callTimeouts), playRandomRun)
+			s.startWorker(s.newDriver(executor, callTimeouts), playRandomRun)
 		}
 		// The log attributes the commits whose executor lost its disk before it knew the result.
-		startWorker(s.newDriver(executor, []time.Duration{time.Second}), func(ctx context.Context, driver *workload.Driver) {
+		s.startWorker(s.newDriver(executor, []time.Duration{time.Second}), func(ctx context.Context, driver *workload.Driver) {
 			for _, workspace := range workspaces {
 				driver.ReadLog(ctx, workspace, 200)
 			}
@@ -197,8 +207,15 @@ func (s *suite) injectFaults(kinds []fault, maxHoldTime time.Duration, isDone fu
 				s.random.Shuffle(len(queue), func(left, right int) { queue[left], queue[right] = queue[right], queue[left] })
 			}
 			kind := queue[0]
-			queue, s.targets = queue[1:], nil
-			if heal := kind.inject(s); heal != nil {
+			s.targets, s.isDeferred = nil, false
+			heal := kind.inject(s)
+			if s.isDeferred {
+				s.logEvent("%s is deferred to the next round", kind.name)
+				break
+			}
+			if queue = queue[1:]; heal == nil {
+				s.logEvent("%s is skipped: it has no target", kind.name)
+			} else {
 				heals = append(heals, heal)
 				s.faultCounts[kind.name]++
 				s.logEvent("%s %s", kind.name, joinNames(s.targets))
@@ -251,15 +268,21 @@ func (s *suite) waitForRecovery() {
 		})
 	}
 	maps.DeleteFunc(s.lossyNodes, func(n *node, _ bool) bool { return n != s.nodeWithDamage })
-	readyTime, seenCount := s.history.GetTime(), len(s.history.ListOperations())
+	readyTime := s.history.GetTime()
+	s.waitForCommits()
+	s.logEvent("ready after %.1f s, committing after %.1f s", (readyTime - start).Seconds(), (s.history.GetTime() - start).Seconds())
+}
+
+// waitForCommits waits until every executor has had a commit accepted that began after the call.
+func (s *suite) waitForCommits() {
+	seenCount, startEvent := len(s.history.ListOperations()), s.history.CountEvent()
 	for _, executor := range s.cluster.Executors {
 		testcluster.WaitUntil(s.t, executor.Name+" commits", func() bool {
 			return s.hasGivenUp() || slices.ContainsFunc(s.history.ListOperations()[seenCount:], func(o *history.Operation) bool {
-				return o.Executor == executor.Name && o.Kind == history.Commit && o.Outcome == history.Succeeded && o.Calls[0].Start > start && len(o.Edits) > 0
+				return o.Executor == executor.Name && o.Kind == history.Commit && o.Outcome == history.Succeeded && o.Calls[0].Start > startEvent && len(o.Edits) > 0
 			})
 		})
 	}
-	s.logEvent("ready after %.1f s, committing after %.1f s", (readyTime - start).Seconds(), (s.history.GetTime() - start).Seconds())
 }
 
 // checkHistory stops the load, reads each workspace from storage alone, and returns the violations.
@@ -268,6 +291,9 @@ func (s *suite) checkHistory() error {
 	s.stopWorkers()
 	s.logEvent("%d faults: %v", s.countFaults(), s.faultCounts)
 	s.logEvent("operations: %v", s.history.CountOutcomes())
+	for _, executor := range s.cluster.Executors {
+		s.logEvent("%s had %d incomplete mounts", executor.Name, s.executors[executor].IncompleteMountCount.Load())
+	}
 	if s.hasGivenUp() {
 		return s.history.Check()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 )
 
 const (
@@ -58,10 +59,12 @@ type checker struct {
 	log        map[uint64]client.Generation
 	byToken    map[string]*Operation
 	// queues holds each mount's operations that have not been replayed.
-	queues     map[string][]*Operation
-	mounts     map[string]*mountState
-	refusals   []proposal
-	violations []error
+	queues   map[string][]*Operation
+	mounts   map[string]*mountState
+	refusals []proposal
+	// droppedTouches are the commits of times alone that created no generation.
+	droppedTouches []proposal
+	violations     []error
 }
 
 func (c *checker) addViolation(operation *Operation, format string, arguments ...any) {
@@ -90,6 +93,10 @@ func (c *checker) checkWorkspace() {
 	for _, refusal := range c.refusals {
 		c.checkRefusal(refusal)
 	}
+	for _, p := range c.droppedTouches {
+		c.checkDroppedTouches(p)
+	}
+	c.checkFileCalls()
 }
 
 // findCreators returns the operation that created each generation from 2 on. Each must have exactly one.
@@ -97,7 +104,7 @@ func (c *checker) findCreators() ([]*Operation, bool) {
 	creators, lastGenerations := map[uint64]*Operation{}, map[string]uint64{}
 	var newest *Operation
 	for _, operation := range c.operations {
-		if operation.Outcome != Succeeded || operation.Kind == Status || operation.Kind == Unmount {
+		if operation.Outcome != Succeeded || operation.Kind == Status || operation.Kind == Unmount || operation.isAboutCheckpoint() {
 			continue
 		}
 		if operation.Kind == Restore || operation.Kind == Commit && operation.Generation > lastGenerations[operation.MountPath] {
@@ -156,13 +163,13 @@ func (c *checker) resolveUnknown(number uint64, next *Operation) (found *Operati
 func (c *checker) checkLinearizability(creators []*Operation) {
 	var calls []porcupine.Operation
 	addCall := func(operation *Operation, increment uint64) {
-		calls = append(calls, porcupine.Operation{Input: increment, Output: operation.Generation, Call: int64(operation.getStart()), Return: int64(operation.getEnd())})
+		calls = append(calls, porcupine.Operation{Input: increment, Output: operation.Generation, Call: operation.getStart(), Return: operation.getEnd()})
 	}
 	for _, operation := range creators {
 		addCall(operation, 1)
 	}
 	for _, operation := range c.operations {
-		if operation.Outcome == Succeeded && (operation.Kind == Mount || operation.Kind == Rebase || operation.Kind == ReadHead) {
+		if operation.Outcome == Succeeded && operation.readsHead() {
 			addCall(operation, 0)
 			// This common violation gets its own message, since Porcupine names no operation.
 			if index := int(operation.Generation) - 1; index >= 0 && index < len(creators) && creators[index].getEnd() < operation.getStart() {
@@ -198,8 +205,11 @@ func (c *checker) replayCreator(operation *Operation) bool {
 	}
 	mount := c.mounts[operation.MountPath]
 	p := mount.buildProposal(operation)
-	if len(p.delta) == 0 {
+	if len(p.delta) == 0 && len(c.listSavedTouches(p, c.getHead())) == 0 {
 		c.addViolation(operation, "a commit without changes created a generation")
+	}
+	if _, isValid := p.listRequiredPaths(); !isValid {
+		c.addViolation(operation, "P3: a precondition that leaves the mount was accepted")
 	}
 	if result := c.judgeProposal(p, c.getHead()); result.reason != "" {
 		c.addViolation(operation, "P3: missed conflict: after base %d, %q", mount.generation, result.reason)
@@ -209,9 +219,11 @@ func (c *checker) replayCreator(operation *Operation) bool {
 			mount.bases[changedPath] = operation.Generation
 		}
 	}
-	mount.saved, mount.lastGeneration = operation.Content, operation.Generation
+	mount.save(p)
 	content, journal := c.applyProposal(p, c.getHead())
 	c.addGeneration(operation, content, journal)
+	c.generations[c.getHead()].replaced = p.replaced
+	mount.saveDirectories(p, operation.Generation)
 	return true
 }
 
@@ -220,15 +232,24 @@ func (c *checker) replayMount(mountPath string, until *Operation) bool {
 	for len(c.queues[mountPath]) > 0 {
 		operation := c.queues[mountPath][0]
 		c.queues[mountPath] = c.queues[mountPath][1:]
+		if operation.Put != nil && !c.preparePut(operation) {
+			return false
+		}
 		switch mount := c.mounts[mountPath]; {
 		case operation == until:
 			return true
+		case operation.isAboutCheckpoint():
+			c.checkCheckpointCall(mount, operation)
 		case operation.Kind == Unmount:
 			if p := mount.buildProposal(operation); (operation.Outcome == Refused) != (len(p.delta) > 0) {
 				c.addViolation(operation, "I6: the mount had %d unsaved changes", len(p.delta))
 			}
 		case operation.Outcome == Refused:
 			c.refusals = append(c.refusals, mount.buildProposal(operation))
+		case operation.Kind == Commit && operation.Calls[len(operation.Calls)-1].Code == client.ErrInvalidArgument:
+			if _, isValid := mount.buildProposal(operation).listRequiredPaths(); isValid {
+				c.addViolation(operation, "a commit with valid preconditions was refused as invalid")
+			}
 		case operation.Outcome != Succeeded:
 		case operation.Generation < 1 || operation.Generation > c.getHead():
 			c.addViolation(operation, "P4: generation %d does not precede the mount's later commit", operation.Generation)
@@ -238,6 +259,9 @@ func (c *checker) replayMount(mountPath string, until *Operation) bool {
 		case operation.Kind == Commit:
 			if p := mount.buildProposal(operation); len(p.delta) > 0 || operation.Generation != mount.lastGeneration {
 				c.addViolation(operation, "P1: a commit of %d changes after generation %d created no generation", len(p.delta), mount.lastGeneration)
+			} else if len(p.touches) > 0 {
+				c.droppedTouches = append(c.droppedTouches, p)
+				mount.save(p)
 			}
 		default:
 			c.replaySnapshot(mount, operation)
@@ -250,42 +274,49 @@ func (c *checker) replayMount(mountPath string, until *Operation) bool {
 func (c *checker) replaySnapshot(mount *mountState, operation *Operation) {
 	base := c.generations[operation.Generation].content
 	expected := base
+	var replaced map[string]uint64
+	var localTimes tree.Listing
 	if operation.Kind == Rebase {
 		p := mount.buildProposal(operation)
 		if result := c.judgeProposal(p, operation.Generation); result.reason != "" {
 			c.addViolation(operation, "P3: missed conflict in a rebase: after base %d, %q", mount.generation, result.reason)
 		}
 		content, _ := c.applyProposal(p, operation.Generation)
-		expected = NewSnapshot(content)
+		localTimes = c.adoptRebaseTimes(p, content, mount.localTimes)
+		saved := base.toListing()
+		maps.Copy(saved, localTimes)
+		base = NewSnapshot(saved)
+		expected, replaced = NewSnapshot(content), p.replaced
 	}
 	if err := CompareSnapshots(expected, operation.Observed); operation.IsObserved && err != nil {
 		c.addViolation(operation, "P2: %v\n\tafter %v", err, c.generations[operation.Generation].operation)
 	}
-	c.mounts[operation.MountPath] = &mountState{operation.Generation, base, map[string]uint64{}, operation.Generation}
+	mount = &mountState{generation: operation.Generation, saved: base, bases: map[string]uint64{}, lastGeneration: operation.Generation, localTimes: localTimes}
+	mount.resetDirectories(operation, base.toListing(), replaced)
+	c.mounts[operation.MountPath] = mount
 }
 
 func (c *checker) checkStatus(p proposal) {
-	var expected []client.Change
-	for _, changedPath := range slices.Sorted(maps.Keys(p.delta)) {
-		kind := client.Modified
-		if !p.delta[changedPath][0].Exists() {
-			kind = client.Added
-		} else if !p.delta[changedPath][1].Exists() {
-			kind = client.Deleted
-		}
-		expected = append(expected, client.Change{Path: changedPath, Kind: kind})
-	}
-	if !slices.Equal(expected, p.Changes) {
+	if expected := describeChanges(p.delta, p.touches); !slices.Equal(expected, p.Changes) {
 		c.addViolation(p.Operation, "status lists %q, expected %q", p.Changes, expected)
 	}
 }
 
-// checkRefusal requires a head, among those that storage could have had, at which the rules refuse the proposal.
-func (c *checker) checkRefusal(p proposal) {
+// findLatestHead returns the newest generation that storage could have had when it judged p.
+func (c *checker) findLatestHead(p proposal) uint64 {
 	latest := p.mountGeneration
 	for latest < c.getHead() && c.generations[latest+1].operation.getStart() < p.getEnd() {
 		latest++
 	}
+	return latest
+}
+
+// checkRefusal requires a head, among those that storage could have had, at which the rules refuse the proposal.
+func (c *checker) checkRefusal(p proposal) {
+	if len(p.delta) == 0 {
+		c.addViolation(p.Operation, "P3: false conflict without a change of content")
+	}
+	latest := c.findLatestHead(p)
 	head := latest
 	for head > p.mountGeneration && !c.judgeProposal(p, head).mayRefuse {
 		head--

@@ -4,12 +4,11 @@ import (
 	"io/fs"
 	"maps"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 )
 
 // newContent returns a tree with the directory "d" and a file of each given size.
@@ -37,7 +36,7 @@ func newValidOperations() []*Operation {
 	}
 	for index, operation := range operations {
 		operation.Workspace, operation.Outcome, operation.IsObserved = "ws", Succeeded, operation.Kind == Mount
-		operation.Calls = []Call{{Start: time.Duration(10 * index), End: time.Duration(10*index + 5)}}
+		operation.Calls = []Call{{Start: int64(10 * index), End: int64(10*index + 5)}}
 	}
 	operations[5].Outcome = Refused
 	return operations

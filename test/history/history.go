@@ -8,11 +8,12 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 )
 
 // JournalPath is a text file that clients only append to. It is empty in generation 1.
@@ -21,12 +22,12 @@ const JournalPath = "_journal"
 // Snapshot is a sorted listing whose entries are shared, so that a long history stays small.
 type Snapshot []unique.Handle[tree.Entry]
 
-// NewSnapshot drops the journal's modification time, which a merge chooses.
+// NewSnapshot drops the modification times that a merge or a put chooses.
 func NewSnapshot(listing tree.Listing) Snapshot {
 	snapshot := make(Snapshot, 0, len(listing))
 	for _, path := range listing.ListPaths() {
 		entry := listing[path]
-		if path == JournalPath {
+		if hasUnknownTime(path) {
 			entry.ModifiedNanos = 0
 		}
 		snapshot = append(snapshot, unique.Make(entry))
@@ -83,12 +84,15 @@ const (
 
 // Call is one request to an executor.
 type Call struct {
-	Start, End time.Duration
-	Code       client.Code `json:",omitempty"`
-	Error      string      `json:",omitempty"`
+	// Start and End are event numbers. One counter gives them, so no check depends on a clock.
+	Start, End int64
+	// StartTime and EndTime are offsets from the start of the history, to find the call in the nodes' logs.
+	StartTime, EndTime time.Duration
+	Code               client.Code `json:",omitempty"`
+	Error              string      `json:",omitempty"`
 }
 
-// Operation is a request with the repeats that resolved it. Times are offsets from the start of the history.
+// Operation is a request with the repeats that resolved it.
 type Operation struct {
 	Kind                Kind
 	Workspace, Executor string
@@ -111,15 +115,21 @@ type Operation struct {
 	Content     Snapshot `json:"-"`
 	JournalTail string   `json:",omitempty"`
 
+	// DirectoryIDs belongs to Content, and ObservedDirectoryIDs to Observed.
+	DirectoryIDs, ObservedDirectoryIDs DirectoryIDs `json:"-"`
+
 	// Observed is what the mount showed after a Mount or Rebase, if IsObserved.
 	Observed   Snapshot          `json:"-"`
 	IsObserved bool              `json:",omitempty"`
 	Changes    []client.Change   `json:",omitempty"`
 	Conflicts  []client.Conflict `json:",omitempty"`
+
+	File *FileCall `json:",omitempty"`
+	Put  *Put      `json:",omitempty"`
 }
 
-func (o *Operation) getStart() time.Duration { return o.Calls[0].Start }
-func (o *Operation) getEnd() time.Duration   { return o.Calls[len(o.Calls)-1].End }
+func (o *Operation) getStart() int64 { return o.Calls[0].Start }
+func (o *Operation) getEnd() int64   { return o.Calls[len(o.Calls)-1].End }
 
 func (o *Operation) String() string {
 	data, _ := json.Marshal(o) // Every field can be encoded.
@@ -134,6 +144,7 @@ type generationKey struct {
 // History is safe for concurrent use.
 type History struct {
 	start      time.Time
+	eventCount atomic.Int64
 	mutex      sync.Mutex
 	initial    map[string]Snapshot
 	operations []*Operation
@@ -149,6 +160,9 @@ func New() *History {
 // GetTime returns the offset of the present.
 func (h *History) GetTime() time.Duration { return time.Since(h.start) }
 
+// CountEvent returns a number above that of every earlier event.
+func (h *History) CountEvent() int64 { return h.eventCount.Add(1) }
+
 // AddWorkspace declares the content of a workspace's generation 1.
 func (h *History) AddWorkspace(workspace string, content tree.Listing) {
 	h.mutex.Lock()
@@ -158,9 +172,9 @@ func (h *History) AddWorkspace(workspace string, content tree.Listing) {
 
 // RunCall runs request and appends it to the operation's calls. No fault excuses the code internal.
 func (h *History) RunCall(operation *Operation, request func() error) error {
-	call := Call{Start: h.GetTime()}
+	call := Call{Start: h.CountEvent(), StartTime: h.GetTime()}
 	err := request()
-	if call.End = h.GetTime(); err != nil {
+	if call.End, call.EndTime = h.CountEvent(), h.GetTime(); err != nil {
 		call.Code, call.Error = client.GetCode(err), err.Error()
 	}
 	if operation.Calls = append(operation.Calls, call); call.Code == client.ErrInternal {
@@ -215,10 +229,16 @@ func (h *History) CountViolations() int {
 func (h *History) CountOutcomes() map[string]int {
 	counts := map[string]int{}
 	for _, operation := range h.ListOperations() {
-		counts[fmt.Sprintf("%s %s", operation.Kind, operation.Outcome)]++
+		kind := operation.Kind
+		if operation.Put != nil {
+			kind = "put"
+		} else if kind == Watch {
+			counts["watch events"] += len(operation.File.Events)
+		}
+		counts[fmt.Sprintf("%s %s", kind, operation.Outcome)]++
 		for _, call := range operation.Calls {
 			if call.Code != "" {
-				counts[fmt.Sprintf("%s call %s", operation.Kind, call.Code)]++
+				counts[fmt.Sprintf("%s call %s", kind, call.Code)]++
 			}
 		}
 	}

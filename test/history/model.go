@@ -7,17 +7,20 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 )
 
 // generation is one state of a workspace.
 type generation struct {
 	content Snapshot
 	journal []byte
-	// changes maps each changed path to its entries before and after.
+	// changes maps each path whose content changed to its entries before and after. touches has those whose time alone changed.
 	changes map[string][2]tree.Entry
+	touches tree.Listing
 	// operation created the generation. It is nil for the first.
 	operation *Operation
+	// replaced has the directories that it replaced.
+	replaced map[string]uint64
 }
 
 // model is a workspace as the commit rules define it, written for clarity: it scans the history for every question.
@@ -31,9 +34,10 @@ func (m *model) getHead() uint64 { return uint64(len(m.generations) - 1) }
 func (m *model) addGeneration(operation *Operation, content tree.Listing, journal []byte) {
 	previous := m.generations[m.getHead()].content.toListing()
 	next := generation{content: NewSnapshot(content), journal: journal, changes: map[string][2]tree.Entry{}, operation: operation}
-	for _, changedPath := range tree.FindDifferences(previous, content, func(left, right tree.Entry) bool { return left == right }) {
+	for _, changedPath := range tree.FindDifferences(previous, content, tree.Entry.HasSameContent) {
 		next.changes[changedPath] = [2]tree.Entry{previous[changedPath], content[changedPath]}
 	}
+	next.touches = findTouches(previous, next.content.toListing())
 	m.generations = append(m.generations, next)
 }
 
@@ -46,6 +50,12 @@ type mountState struct {
 	bases map[string]uint64
 	// lastGeneration is the mount's last accepted commit, else its base.
 	lastGeneration uint64
+	// localTimes has the files whose saved time a rebase chose.
+	localTimes tree.Listing
+	// directoryIDs identifies the saved directories, and baseDirectories those of the base.
+	directoryIDs, baseDirectories DirectoryIDs
+	// replacedGenerations holds the generation in which the mount last replaced each directory.
+	replacedGenerations map[string]uint64
 }
 
 // proposal is a mount's unsaved changes at the time of one operation.
@@ -54,16 +64,32 @@ type proposal struct {
 	mountGeneration uint64
 	bases           map[string]uint64
 	// delta maps each changed path to its saved and its new entry.
-	delta map[string][2]tree.Entry
+	delta          map[string][2]tree.Entry
+	saved, touches tree.Listing
+	// replaced is the result of findReplacedDirectories.
+	replaced, replacedGenerations map[string]uint64
 }
 
 func (s *mountState) buildProposal(operation *Operation) proposal {
-	p := proposal{operation, s.generation, maps.Clone(s.bases), map[string][2]tree.Entry{}}
 	saved, content := s.saved.toListing(), operation.Content.toListing()
+	p := proposal{
+		Operation: operation, mountGeneration: s.generation, bases: maps.Clone(s.bases), delta: map[string][2]tree.Entry{},
+		saved: saved, touches: findTouches(saved, content), replacedGenerations: maps.Clone(s.replacedGenerations),
+	}
 	for _, changedPath := range tree.FindDifferences(saved, content, tree.Entry.HasSameContent) {
 		p.delta[changedPath] = [2]tree.Entry{saved[changedPath], content[changedPath]}
 	}
+	p.replaced = s.findReplacedDirectories(p)
 	return p
+}
+
+// save follows a successful commit of p.
+func (s *mountState) save(p proposal) {
+	s.saved, s.lastGeneration = p.Content, p.Generation
+	maps.DeleteFunc(s.localTimes, func(path string, _ tree.Entry) bool {
+		_, isChanged := p.delta[path]
+		return isChanged || p.touches[path].Exists()
+	})
 }
 
 // applyDelta returns generation number with the proposal's entries on top.
@@ -80,6 +106,7 @@ func (m *model) applyDelta(p proposal, number uint64) tree.Listing {
 // applyProposal is applyDelta, except that the proposal's journal lines follow upstream's.
 func (m *model) applyProposal(p proposal, number uint64) (tree.Listing, []byte) {
 	content, journal := m.applyDelta(p, number), m.generations[number].journal
+	maps.Copy(content, m.listSavedTouches(p, number))
 	if p.JournalTail != "" {
 		if p.Kind != Commit {
 			journal = slices.Clip(journal) // Only the next generation may extend the shared array.
@@ -110,6 +137,9 @@ func (m *model) judgeProposal(p proposal, head uint64) verdict {
 			return verdict{"the result has no parent directory for " + entryPath, true}
 		}
 	}
+	if directory := m.findReplacementConflict(p, head); directory != "" {
+		return verdict{"one side replaced " + directory, true}
+	}
 	if p.Kind == Rebase {
 		return m.compareContent(p, head)
 	}
@@ -135,12 +165,13 @@ func (m *model) compareContent(p proposal, head uint64) (result verdict) {
 // compareHistory judges a commit, for which every upstream change counts.
 func (m *model) compareHistory(p proposal, head uint64) (result verdict) {
 	headContent := m.generations[head].content.toListing()
+	requiredPaths, _ := p.listRequiredPaths()
 	for number := p.mountGeneration + 1; number <= head; number++ {
 		isForeign := m.generations[number].operation.MountPath != p.MountPath
 		// The rules leave open whether a generation without changes fails --require-head.
-		result.mayRefuse = result.mayRefuse || isForeign && p.RequireHead
+		result.mayRefuse = result.mayRefuse || isForeign && p.RequireHead && len(m.generations[number].touches) == 0
 		for changedPath, upstream := range m.generations[number].changes {
-			isRequired := p.RequireHead || slices.ContainsFunc(p.RequireUnchanged, func(root string) bool { return isWithin(changedPath, root) })
+			isRequired := p.RequireHead || slices.ContainsFunc(requiredPaths, func(root string) bool { return isWithin(changedPath, root) })
 			if isForeign && isRequired {
 				return verdict{"a precondition covers " + changedPath, true}
 			}

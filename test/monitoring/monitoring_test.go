@@ -63,7 +63,8 @@ func TestOperatorsSeeAConflict(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 		}
-		alerts, dashboard, runbook := readFile(t, "../../deploy/monitoring/alerts.yml"), readFile(t, "../../deploy/monitoring/dashboard.json"), readFile(t, "../../docs/runbook.md")
+		alerts, dashboard := readFile(t, "../../deploy/monitoring/alerts.yml"), readFile(t, "../../deploy/monitoring/dashboard.json")
+		runbook := readFile(t, "../../docs/runbook.md")
 		require.True(t, json.Valid([]byte(dashboard)))
 		for _, metric := range regexp.MustCompile(`snapws_\w+`).FindAllString(alerts+dashboard+runbook, -1) {
 			require.True(t, regexp.MustCompile(`\n`+metric+`[{ ]`).MatchString(served.String()), "no node serves %s", metric)

@@ -132,8 +132,9 @@ func (t *commandTimer) timeCreate(source string) {
 }
 
 func (t *commandTimer) timeMount(name, directory string) {
-	require.Equal(t.b, t.head.Generation, t.timeCommand(name, []string{"mount", workspace, directory}, func(ctx context.Context, c *client.Client) (any, error) {
-		return c.Mount(ctx, workspace, directory, client.MountOptions{})
+	arguments := []string{"mount", "--complete", workspace, directory}
+	require.Equal(t.b, t.head.Generation, t.timeCommand(name, arguments, func(ctx context.Context, c *client.Client) (any, error) {
+		return c.Mount(ctx, workspace, directory, client.MountOptions{Complete: true})
 	}).Generation)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/dev/bench"
 )
 
 const gitConfig = `[user]
@@ -48,13 +49,16 @@ func startGit(b *testing.B) gitServer {
 	directory, port := b.TempDir(), findFreePort(b)
 	require.NoError(b, os.WriteFile(directory+"/config", []byte(gitConfig), 0o644))
 	b.Setenv("GIT_CONFIG_GLOBAL", directory+"/config")
-	startServer(b, port, "git", "daemon", "--listen=127.0.0.1", "--port="+port, "--base-path="+directory, "--export-all", "--enable=receive-pack", "--max-connections=0")
+	startServer(b, port, "git", "daemon", "--listen=127.0.0.1", "--port="+port,
+		"--base-path="+directory, "--export-all", "--enable=receive-pack", "--max-connections=0")
 	return gitServer{directory, "git://127.0.0.1:" + port + "/"}
 }
 
 // gitSite plays an executor with git: a mirror per workspace and a worktree per run. It implements bench.Client
 // with snapws's rules, so the same model checks it: generations count commits, and a stale path conflicts.
 type gitSite struct {
+	// The comparison's traffic has no forks.
+	bench.Client
 	server    gitServer
 	directory string
 	locks     sync.Map // mirror -> *sync.Mutex

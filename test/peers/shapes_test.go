@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -108,7 +108,17 @@ func (r *shapeRun) measureWrites() {
 	r.timeCommand("commit --to-fork", []string{"commit", r.second, "--to-fork=saved"}, func(ctx context.Context, c *client.Client) (any, error) {
 		return c.Commit(ctx, r.second, client.CommitOptions{ToFork: "saved"})
 	})
-	require.Equal(b, r.head.Manifest, r.readHead("saved").Manifest)
+	// The fork has the times that the rebase gave to upstream's files, so its digest is not the head's.
+	shown, err := tree.Scan(r.second)
+	require.NoError(b, err)
+	saved := r.cluster.Mount(r.cluster.Executors[0], "saved", client.MountOptions{})
+	checkDirectory(b, shown, saved.Path)
+	require.NoError(b, r.cluster.Executors[0].Client.Unmount(b.Context(), saved.Path, client.UnmountOptions{}))
+	head := r.cluster.Mount(r.cluster.Executors[0], workspace, client.MountOptions{})
+	expected, err := tree.Scan(head.Path)
+	require.NoError(b, err)
+	require.Empty(b, tree.FindDifferences(expected, shown, tree.Entry.HasSameContent))
+	require.NoError(b, r.cluster.Executors[0].Client.Unmount(b.Context(), head.Path, client.UnmountOptions{}))
 	r.timeUnmount("unmount", r.second)
 
 	r.timeCommand("run", []string{"run", workspace, "--", "touch", "ran"}, func(ctx context.Context, c *client.Client) (any, error) {
@@ -215,7 +225,8 @@ func (r *shapeRun) measureAdministration() {
 	require.Equal(b, r.head.Generation, r.timeCommand("tag", []string{"tag", workspace, "name"}, func(ctx context.Context, c *client.Client) (any, error) {
 		return wrapGeneration(c.Tag(ctx, workspace, "name", 0))
 	}).Generation)
-	require.Equal(b, []string{"*.tmp"}, r.timeCommand("config", []string{"config", workspace, "--exclude=*.tmp"}, func(ctx context.Context, c *client.Client) (any, error) {
+	configArguments := []string{"config", workspace, "--exclude=*.tmp"}
+	require.Equal(b, []string{"*.tmp"}, r.timeCommand("config", configArguments, func(ctx context.Context, c *client.Client) (any, error) {
 		return c.SetRules(ctx, workspace, client.PathRules{Exclude: []string{"*.tmp"}})
 	}).Exclude)
 	r.timeCommand("delete", []string{"delete", "copy"}, func(ctx context.Context, c *client.Client) (any, error) { return c.Delete(ctx, "copy") })
@@ -253,7 +264,8 @@ func BenchmarkNeighbor(b *testing.B) {
 			latencies = append(latencies, getMillisecondsSince(start))
 		}
 		require.NoError(b, <-done)
-		fmt.Printf("Neighbor, %-8s %5d commits: p50 %.1f, p99 %.1f, max %.1f ms\n", name, len(latencies), getQuantile(latencies, 0.5), getQuantile(latencies, 0.99), slices.Max(latencies))
+		fmt.Printf("Neighbor, %-8s %5d commits: p50 %.1f, p99 %.1f, max %.1f ms\n",
+			name, len(latencies), getQuantile(latencies, 0.5), getQuantile(latencies, 0.99), slices.Max(latencies))
 	}
 	measure("idle", func() error { time.Sleep(3 * time.Second); return nil })
 	measure("renaming", func() error {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -151,9 +151,9 @@ func measureSealed(b *testing.B, s snapwsSystem, edits *editor) {
 	printFigure(b, "cold, erasure coded", "ms", cold...)
 }
 
-// measureReads times a cold lazy mount to its first byte, and ripgrep over a fresh mount and over the plain source.
+// measureReads times a cold on-demand mount to its first byte, and ripgrep over a fresh mount and over the plain source.
 func measureReads(b *testing.B, s snapwsSystem, edits *editor, source string) {
-	var lazy, plain, first, second []float64
+	var onDemand, plain, first, second []float64
 	search := func(directory string) float64 {
 		return timeStep(b, func() error {
 			return runCommands(b.Context(), directory, []string{"rg", "-uu", "--text", "--files-without-match", "a string that no file has", "."})
@@ -162,8 +162,8 @@ func measureReads(b *testing.B, s snapwsSystem, edits *editor, source string) {
 	for range *repeatCount {
 		require.NoError(b, s.dropCache(readerSite))
 		directory, path := s.cluster.NewPath(), edits.pickFile()
-		lazy = append(lazy, timeStep(b, func() error {
-			require.NoError(b, s.run(readerSite, "mount", "--lazy", workspace, directory))
+		onDemand = append(onDemand, timeStep(b, func() error {
+			require.NoError(b, s.run(readerSite, "mount", workspace, directory))
 			testcluster.RunTool(b, "head", "-c1", filepath.Join(directory, path))
 			return nil
 		}))
@@ -177,7 +177,7 @@ func measureReads(b *testing.B, s snapwsSystem, edits *editor, source string) {
 		plain, first, second = append(plain, search(source)), append(first, search(directory)), append(second, search(directory))
 		require.NoError(b, s.remove(readerSite, directory))
 	}
-	printFigure(b, "lazy to first byte", "ms", lazy...)
+	printFigure(b, "on demand, to first byte", "ms", onDemand...)
 	printFigure(b, "ripgrep, plain", "ms", plain...)
 	printFigure(b, "ripgrep, fresh mount", "ms", first...)
 	printFigure(b, "ripgrep, again", "ms", second...)

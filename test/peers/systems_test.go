@@ -51,7 +51,7 @@ func (s snapwsSystem) importTree(source string) error {
 	return s.run(writerSite, "create", workspace, "--from", source)
 }
 func (s snapwsSystem) checkOut(site int, directory string) error {
-	return s.run(site, "mount", workspace, directory)
+	return s.run(site, "mount", "--complete", workspace, directory) // The peers make complete copies too.
 }
 func (s snapwsSystem) save(site int, directory string) error { return s.run(site, "commit", directory) }
 func (s snapwsSystem) remove(site int, directory string) error {
@@ -112,7 +112,8 @@ type rsyncSystem struct{ mirrors }
 
 func startRsync(b *testing.B) rsyncSystem {
 	directory, port := b.TempDir(), findFreePort(b)
-	config := fmt.Sprintf("use chroot = no\nmunge symlinks = no\nuid = %d\ngid = %d\n[%s]\npath = %s/server\nread only = no\n", os.Getuid(), os.Getgid(), workspace, directory)
+	config := fmt.Sprintf("use chroot = no\nmunge symlinks = no\nuid = %d\ngid = %d\n[%s]\npath = %s/server\nread only = no\n",
+		os.Getuid(), os.Getgid(), workspace, directory)
 	require.NoError(b, errors.Join(os.WriteFile(directory+"/config", []byte(config), 0o644), os.Mkdir(directory+"/server", 0o755)))
 	startServer(b, port, "rsync", "--daemon", "--no-detach", "--address=127.0.0.1", "--port="+port, "--config="+directory+"/config")
 	return rsyncSystem{mirrors{b.Context(), directory, "rsync://127.0.0.1:" + port + "/" + workspace + "/"}}
@@ -134,7 +135,8 @@ type subversionSystem struct{ mirrors }
 
 func startSubversion(b *testing.B) subversionSystem {
 	directory, port := b.TempDir(), findFreePort(b)
-	startServer(b, port, "svnserve", "--daemon", "--foreground", "--threads", "--max-threads=256", "--listen-host=127.0.0.1", "--listen-port="+port, "--root="+directory, "--compression=1")
+	startServer(b, port, "svnserve", "--daemon", "--foreground", "--threads", "--max-threads=256",
+		"--listen-host=127.0.0.1", "--listen-port="+port, "--root="+directory, "--compression=1")
 	testcluster.RunTool(b, "svnadmin", "create", directory+"/server")
 	require.NoError(b, os.WriteFile(directory+"/server/conf/svnserve.conf", []byte("[general]\nanon-access = write\n"), 0o644))
 	return subversionSystem{mirrors{b.Context(), directory, "svn://127.0.0.1:" + port + "/server"}}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/bench"
+	"github.com/quillfern/snapws/internal/dev/bench"
 )
 
 var (

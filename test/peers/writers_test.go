@@ -15,7 +15,7 @@ import (
 	etcd "go.etcd.io/etcd/client/v3"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -95,7 +95,8 @@ func (s *subversionStore) getCopy(writer int) string {
 
 func (s *subversionStore) prepare(writerCount int) {
 	s.directory = s.b.TempDir()
-	require.NoError(s.b, runCommands(s.b.Context(), s.directory, []string{"svn", "checkout", "--depth=empty", s.system.url, "0"}, []string{"svn", "update", "0/" + sharedName}))
+	require.NoError(s.b,
+		runCommands(s.b.Context(), s.directory, []string{"svn", "checkout", "--depth=empty", s.system.url, "0"}, []string{"svn", "update", "0/" + sharedName}))
 	for writer := 1; writer < writerCount; writer++ {
 		testcluster.RunTool(s.b, "cp", "-a", s.getCopy(0), s.getCopy(writer))
 	}
@@ -145,7 +146,8 @@ func startEtcd(b *testing.B) *etcdStore {
 		port := findFreePort(b)
 		endpoints = append(endpoints, "http://127.0.0.1:"+port)
 		startServer(b, port, "etcd", "--name", fmt.Sprint("m", index), "--data-dir", b.TempDir(), "--initial-cluster", strings.Join(members, ","),
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--listen-client-urls", endpoints[index], "--advertise-client-urls", endpoints[index])
+			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
+			"--listen-client-urls", endpoints[index], "--advertise-client-urls", endpoints[index])
 	}
 	connection, err := etcd.New(etcd.Config{Endpoints: endpoints})
 	require.NoError(b, err)
@@ -200,7 +202,7 @@ func BenchmarkWriters(b *testing.B) {
 		s := &snapwsStore{b: b, cluster: startSnapws(b, 5)}
 		s.cluster.Create(workspace, source)
 		measureWriters(b, s, 150, 1500)
-		measureStorm(b, s)
+		measureContention(b, s)
 	})
 	b.Run("etcd", func(b *testing.B) { measureWriters(b, startEtcd(b), 150) })
 	b.Run("svn", func(b *testing.B) {
@@ -266,22 +268,22 @@ func measureWriters(b *testing.B, s store, writerCounts ...int) {
 	}
 }
 
-// measureStorm times a 10,000-file commit to the workspace, and runs on another one, while it is idle and while 150 writers append to one file.
-func measureStorm(b *testing.B, s *snapwsStore) {
+// measureContention times a 10,000-file commit to the workspace, and runs on another one, while it is idle and while 150 writers append to one file.
+func measureContention(b *testing.B, s *snapwsStore) {
 	ctx, executor := b.Context(), s.getExecutor(0)
 	s.cluster.Create("other", "")
 	large, other := map[bool][]float64{}, map[bool][]float64{}
 	for repeat := range 2 * *repeatCount {
-		isStorm := repeat%2 == 1
+		isContended := repeat%2 == 1
 		s.prepare(150)
 		mount := s.cluster.Mount(executor, workspace, client.MountOptions{})
 		require.NoError(b, tree.Generate(filepath.Join(mount.Path, fmt.Sprint("bulk", repeat)), tree.NewSpec(*seed+uint64(repeat), 10_000, 20e6)))
-		stormContext, endStorm := context.WithCancel(ctx)
-		stormErr := make(chan error, 1)
+		contentionContext, endContention := context.WithCancel(ctx)
+		contentionErr := make(chan error, 1)
 		go func() {
-			stormErr <- runConcurrently(150, func(writer int) (err error) {
-				for isStorm && err == nil && stormContext.Err() == nil {
-					_, err = s.appendLine(writer, fmt.Sprint("storm", repeat), "x\n")
+			contentionErr <- runConcurrently(150, func(writer int) (err error) {
+				for isContended && err == nil && contentionContext.Err() == nil {
+					_, err = s.appendLine(writer, fmt.Sprint("contended", repeat), "x\n")
 				}
 				return err
 			})
@@ -295,16 +297,16 @@ func measureStorm(b *testing.B, s *snapwsStore) {
 			require.NoError(b, err)
 			latencies = append(latencies, getMillisecondsSince(start))
 		}
-		other[isStorm] = append(other[isStorm], getQuantile(latencies, 0.99))
-		large[isStorm] = append(large[isStorm], timeStep(b, func() error {
+		other[isContended] = append(other[isContended], getQuantile(latencies, 0.99))
+		large[isContended] = append(large[isContended], timeStep(b, func() error {
 			_, err := executor.Client.Commit(ctx, mount.Path, client.CommitOptions{})
 			return err
 		}))
-		endStorm()
-		require.NoError(b, <-stormErr)
+		endContention()
+		require.NoError(b, <-contentionErr)
 	}
 	printFigure(b, "10,000 files, idle", "ms", large[false]...)
-	printFigure(b, "10,000 files, storm", "ms", large[true]...)
+	printFigure(b, "10,000 files, contended", "ms", large[true]...)
 	printFigure(b, "other p99, idle", "ms", other[false]...)
-	printFigure(b, "other p99, storm", "ms", other[true]...)
+	printFigure(b, "other p99, contended", "ms", other[true]...)
 }

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -97,7 +97,9 @@ func TestChurnLevelsOff(t *testing.T) {
 		t.Skip("a measurement: set -churn")
 	}
 	const workspaceCount, runsPerSecond, largeFileCount, largeFileBytes = 8, 40, 10, 2 << 20
-	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 5, StorageFlags: []string{"--retention=30s"}, ExecutorFlags: []string{"--cache-size=1000000000"}})
+	cluster := testcluster.Start(t, testcluster.Config{
+		StorageCount: 5, StorageFlags: []string{"--retention=30s"}, ExecutorFlags: []string{"--cache-size=1000000000"},
+	})
 	files, executor := fileSet{500, 16 << 10}, cluster.Executors[0]
 	group, ctx := errgroup.WithContext(t.Context())
 	limiter, start := rate.NewLimiter(runsPerSecond, 1), time.Now()

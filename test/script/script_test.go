@@ -27,7 +27,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/devcluster"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 

@@ -34,7 +34,9 @@ var mutations = []mutation{
 	},
 	{
 		"no fsync of snapshot tables", "consensus/store/snapshot.go",
-		"file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})\n\tif _, err = io.Copy(file, content); err == nil {\n\t\terr = file.Sync()\n\t}", "_, err = io.Copy(file, content)",
+		"file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})\n" +
+			"\tif _, err = io.Copy(file, content); err == nil {\n\t\terr = file.Sync()\n\t}",
+		"_, err = io.Copy(file, content)",
 		"./internal/storage/consensus/store", []string{"TestCrashAtEveryWrite"},
 	},
 	{
@@ -92,7 +94,7 @@ var mutations = []mutation{
 	},
 	{
 		"no conflict check", "state/delta.go",
-		"if head.generation > base {", "if head.generation > base && false {",
+		"entry); changedGeneration > base {", "entry); changedGeneration > base && false {",
 		simulatorPackage, []string{"TestRandomSchedules"},
 	},
 	{

@@ -332,3 +332,31 @@ func TestOverrideKeepsWhatAnySurvivorHolds(t *testing.T) {
 		s.runFor(electionTime)
 	})
 }
+
+// C answers a delayed heartbeat of A's earlier term, before A knows C's log in the new one. C needs only entries.
+func TestScenarioAnswerToStaleHeartbeat(t *testing.T) {
+	runScript(t, func(s *simulation, a, _, c, _, _ *node) {
+		var heartbeat replica.Message
+		s.network.filter = func(m replica.Message) bool {
+			if isKind(m, raftpb.MsgHeartbeat) && m.To == c.id {
+				heartbeat = m
+			}
+			return true
+		}
+		s.waitUntil("A sends a heartbeat", func() bool { return heartbeat.Raft != nil })
+		s.partition()
+		s.runFor(electionTime)
+
+		isOffered := false
+		s.network.filter = func(m replica.Message) bool {
+			isOffered = isOffered || isKind(m, raftpb.MsgSnap)
+			return (!isKind(m, raftpb.MsgPreVote) || m.From == a.id) && (!isKind(m, raftpb.MsgApp) || m.To != c.id)
+		}
+		s.healPartition()
+		a.waitUntilLeader()
+		s.runFor(exchangeTime)
+		s.deliverMessage(heartbeat)
+		s.runFor(exchangeTime)
+		s.expect(!isOffered, "A offers no snapshot")
+	})
+}

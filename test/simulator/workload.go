@@ -206,7 +206,8 @@ func (s *simulation) acknowledge(r *request, result replica.Result) {
 // checkContent requires that the head's manifest is the model's (P1).
 func (p *process) checkContent() {
 	targets := map[string]string{}
-	p.checkError(state.NewView(p.rows).ReadManifest(&pb.ReadManifestRequest{WorkspaceId: p.workload.workspaceID, ToGeneration: p.workload.head}, func(page *pb.ManifestPage) error {
+	request := &pb.ReadManifestRequest{WorkspaceId: p.workload.workspaceID, ToGeneration: p.workload.head}
+	p.checkError(state.NewView(p.rows).ReadManifest(request, func(page *pb.ManifestPage) error {
 		for _, entry := range page.GetEntries() {
 			targets[string(entry.GetPath())] = string(entry.GetTarget())
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench"
+	"github.com/quillfern/snapws/internal/dev/bench"
 )
 
 // callLog holds the latencies of the calls that ended since the last summary, and the open mounts.

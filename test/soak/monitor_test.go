@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/bench"
-	"github.com/quillfern/snapws/internal/pidfile"
+	"github.com/quillfern/snapws/internal/dev/bench"
+	"github.com/quillfern/snapws/internal/platform/pidfile"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -109,7 +109,8 @@ func (m *monitor) sampleResources() (summary string) {
 			m.lastCPUSeconds[pid], totalCores, maxCores = stat.CPUTime(), totalCores+cores, max(maxCores, cores)
 			totalBytes, maxBytes, threadCount = totalBytes+stat.ResidentMemory(), max(maxBytes, stat.ResidentMemory()), threadCount+stat.NumThreads
 		}
-		summary += fmt.Sprintf("| %s mb=%.1f/%.1f threads=%d cores=%.1f/%.1f ", role, float64(totalBytes/len(m.pids[role]))/1e6, float64(maxBytes)/1e6, threadCount, totalCores, maxCores)
+		summary += fmt.Sprintf("| %s mb=%.1f/%.1f threads=%d cores=%.1f/%.1f ",
+			role, float64(totalBytes/len(m.pids[role]))/1e6, float64(maxBytes)/1e6, threadCount, totalCores, maxCores)
 	}
 	proc, _ := procfs.NewDefaultFS() // Stat fails too.
 	machine, err := proc.Stat()

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quillfern/snapws/internal/bench"
+	"github.com/quillfern/snapws/internal/dev/bench"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 

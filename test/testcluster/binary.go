@@ -68,17 +68,9 @@ func build(files map[string]string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
-	}
 	key := sha256.Sum256(fmt.Append(nil, root, IsRaceEnabled, files))
-	directory := filepath.Join(cache, "snapws-test", fmt.Sprintf("%x", key[:8]))
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return "", err
-	}
-	lock := flock.New(filepath.Join(directory, "lock"))
-	if err := lock.Lock(); err != nil {
+	directory, lock, err := lockCacheDirectory(fmt.Sprintf("%x", key[:8]))
+	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
@@ -93,6 +85,36 @@ func build(files map[string]string) (string, error) {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
+}
+
+// BuildCommit returns the executable of a commit of this repository, which it builds once for each machine.
+func BuildCommit(t testing.TB, commit string) string {
+	t.Helper()
+	directory, lock, err := lockCacheDirectory(commit)
+	require.NoError(t, err)
+	defer lock.Close()
+	path := filepath.Join(directory, "snapws")
+	if _, err := os.Stat(path); err != nil {
+		source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
+		RunTool(t, "git", "-C", GetModuleRoot(t), "archive", "--output", archive, commit)
+		RunTool(t, "tar", "-C", source, "-xf", archive)
+		RunTool(t, "go", "-C", source, "build", "-buildvcs=false", "-o", path+".tmp", "./cmd/snapws")
+		require.NoError(t, os.Rename(path+".tmp", path))
+	}
+	return path
+}
+
+func lockCacheDirectory(name string) (directory string, lock *flock.Flock, err error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", nil, err
+	}
+	directory = filepath.Join(cache, "snapws-test", name)
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return "", nil, err
+	}
+	lock = flock.New(filepath.Join(directory, "lock"))
+	return directory, lock, lock.Lock()
 }
 
 func writeOverlay(directory string, files map[string]string) (string, error) {

@@ -27,8 +27,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/devcluster"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
 )
 
 // WaitTimeout bounds each wait for something that must happen. It detects a stall, and is no speed target.
@@ -257,7 +257,7 @@ func (c *Cluster) cleanUp() {
 	c.t.Helper()
 	// Pausing first keeps the nodes from logging each other's exit.
 	for _, node := range c.ListNodes() {
-		node.Pause()
+		require.NoError(c.t, node.Signal(unix.SIGSTOP))
 	}
 	for _, node := range c.ListNodes() {
 		node.shutDown()

@@ -3,10 +3,12 @@ package testcluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -14,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/scrape"
-	"github.com/quillfern/snapws/internal/devcluster"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/dev/bench/scrape"
+	"github.com/quillfern/snapws/internal/dev/devcluster"
+	"github.com/quillfern/snapws/internal/platform/pidfile"
 )
 
 const (
@@ -27,11 +31,9 @@ const (
 type Node struct {
 	*devcluster.Node
 	// Client is nil for a storage node.
-	Client *client.Client
-	// OnShutdown, if set, is called before Kill or Stop sends its signal, and again after the process has exited.
-	OnShutdown func()
-	t          testing.TB
-	isStarted  bool
+	Client    *client.Client
+	t         testing.TB
+	isStarted bool
 }
 
 // Start starts the node unless it is running, and does not wait for it.
@@ -74,10 +76,6 @@ func (n *Node) endProcess(end func(context.Context) error) {
 	n.t.Helper()
 	n.CheckAlive()
 	n.isStarted = false
-	if n.OnShutdown != nil {
-		n.OnShutdown()
-		defer n.OnShutdown()
-	}
 	// The test's context has ended when clean-up functions run.
 	ctx, cancel := context.WithTimeout(context.Background(), WaitTimeout)
 	defer cancel()
@@ -92,11 +90,23 @@ func (n *Node) Restart() {
 	n.WaitReady()
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP, and waits until it has taken effect: until one thread handles the signal, the others go on serving.
 func (n *Node) Pause() {
 	n.t.Helper()
 	require.NoError(n.t, n.Signal(syscall.SIGSTOP))
+	pid, err := pidfile.GetHolder(n.PIDFile)
+	require.NoError(n.t, err)
+	WaitUntil(n.t, n.Name+" stops", func() bool {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+		return !slices.ContainsFunc(paths, func(path string) bool {
+			status, _ := os.ReadFile(path) // A thread that has ended does not run.
+			return runnableState.Match(status)
+		})
+	})
 }
+
+// runnableState leaves out a thread in uninterruptible sleep, which stops before it leaves the kernel.
+var runnableState = regexp.MustCompile(`(?m)^State:\s+[RS] `)
 
 // Resume sends SIGCONT.
 func (n *Node) Resume() {
@@ -104,10 +114,11 @@ func (n *Node) Resume() {
 	require.NoError(n.t, n.Signal(syscall.SIGCONT))
 }
 
-// Wipe kills the node and empties its data directory. An executor's kernel mounts go too.
+// Wipe kills the node and empties its data directory. An executor's kernel mounts and device server go too.
 func (n *Node) Wipe() {
 	n.t.Helper()
 	n.Kill()
+	n.KillDeviceServer()
 	require.NoError(n.t, DetachMounts(n.DataDirectory))
 	entries, err := os.ReadDir(n.DataDirectory)
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -145,17 +156,18 @@ func (n *Node) shutDown() {
 	n.t.Helper()
 	n.Kill()
 	if n.Client != nil {
+		n.KillDeviceServer() // It would stay for the reads that wait.
 		n.Client.Close()
 	}
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|http: panic serving`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|the state checksums differ|` + transport.PanicMessage)
 
 func (n *Node) checkLog() {
 	n.t.Helper()
 	data, _ := os.ReadFile(n.LogFile) // A node that never started has no log.
 	if match := crashPattern.FindIndex(data); match != nil {
-		n.t.Errorf("%s crashed or has a data race:\n%s", n.Name, data[match[0]:min(len(data), match[0]+crashReportBytes)])
+		n.t.Errorf("%s crashed, diverged or has a data race:\n%s", n.Name, data[match[0]:min(len(data), match[0]+crashReportBytes)])
 	}
 }
 

@@ -14,16 +14,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/history"
 )
 
 const (
 	// reservedPrefix starts the top-level names that random edits leave alone.
 	reservedPrefix = "_"
-	// Above crowdedEntryCount entries, half of the edits are deletions.
-	crowdedEntryCount = 30
-	maxParentDepth    = 3
+	// Above targetEntryCount entries, half of the edits are deletions.
+	targetEntryCount = 30
+	maxParentDepth   = 3
 )
 
 // Few names make edits collide. Some of them mean something to union file systems, shells or JSON.
@@ -88,7 +88,7 @@ func (c *editChooser) chooseEdit() Edit {
 		return c.replacePath(c.chooseChild())
 	}
 	existing, file, directory := chooseOne(c.Rand, c.all...), chooseOne(c.Rand, c.files...), chooseOne(c.Rand, c.directories...)
-	if len(c.all) > crowdedEntryCount && c.IntN(2) == 0 {
+	if len(c.all) > targetEntryCount && c.IntN(2) == 0 {
 		return removePath(existing)
 	}
 	switch other := c.chooseChild(); c.IntN(20) {
@@ -156,7 +156,9 @@ func (c *editChooser) chooseTime() time.Time { return time.Unix(0, c.Int64N(1<<6
 
 // writeFile sometimes repeats content, and sometimes writes more than a commit carries inline.
 func (c *editChooser) writeFile(target string) Edit {
-	content := tree.Content{Seed: chooseOne(c.Rand, 1, c.Uint64(), c.Uint64()), Size: chooseOne[int64](c.Rand, 0, 1, 100, 100, 100, 4096, 5000, 5000, 300_000, 700_000)}
+	content := tree.Content{
+		Seed: chooseOne(c.Rand, 1, c.Uint64(), c.Uint64()), Size: chooseOne[int64](c.Rand, 0, 1, 100, 100, 100, 4096, 5000, 5000, 300_000, 700_000),
+	}
 	return WriteFile(tree.File{Path: target, Mode: 0o644, Modified: c.chooseTime(), Content: content})
 }
 
@@ -185,7 +187,8 @@ func (c *editChooser) overwriteByte(target string) Edit {
 
 func (c *editChooser) resizeFile(target string) Edit {
 	size := chooseOne[int64](c.Rand, 0, 50, 4096, 256<<10, 400_000)
-	return joinEdits(newEdit("truncate %q to %d", func(root string) error { return os.Truncate(filepath.Join(root, target), size) }, target, size), c.touchPath(target))
+	return joinEdits(newEdit("truncate %q to %d", func(root string) error { return os.Truncate(filepath.Join(root, target), size) }, target, size),
+		c.touchPath(target))
 }
 
 func (c *editChooser) touchPath(target string) Edit {

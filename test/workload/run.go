@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/history"
 )
 
@@ -29,7 +29,7 @@ func (d *Driver) sleepBriefly() {
 
 // playRun mounts workspace and repeats step, which ends the run by returning false.
 func (d *Driver) playRun(ctx context.Context, workspace string, step func(*Session) bool) {
-	s := d.OpenSession(ctx, workspace, client.MountOptions{Lazy: d.Random.IntN(4) == 0})
+	s := d.OpenSession(ctx, workspace, client.MountOptions{Complete: d.Random.IntN(4) == 0})
 	if s == nil {
 		time.Sleep(retryInterval)
 		return
@@ -50,10 +50,13 @@ func (d *Driver) PlayEditRun(ctx context.Context, workspace string) {
 	d.playRun(ctx, workspace, func(s *Session) bool { return s.PlayEditStep(ctx) })
 }
 
-// PlayEditStep edits the mount and commits it, sometimes after a status or a rebase.
+// PlayEditStep edits the mount and commits it, sometimes after a migration, a status or a rebase.
 // It returns false after a conflict too, which the mount's later commits would repeat.
 func (s *Session) PlayEditStep(ctx context.Context) bool {
-	if !s.ApplyRandomEdits(s.Random.IntN(5)) || s.Random.IntN(4) == 0 && !s.CheckStatus(ctx) || s.Random.IntN(8) == 0 && !s.Rebase(ctx, client.MergeNone) {
+	if !s.ApplyRandomEdits(s.Random.IntN(5)) || !s.MigrateSometimes(ctx) {
+		return false
+	}
+	if s.Random.IntN(4) == 0 && !s.CheckStatus(ctx) || s.Random.IntN(8) == 0 && !s.Rebase(ctx, client.MergeNone) {
 		return false
 	}
 	outcome, isUsable := s.Commit(ctx, s.ChoosePreconditions())
@@ -66,21 +69,21 @@ func (s *Session) PlayEditStep(ctx context.Context) bool {
 // checkCommitToFork saves the mount as a new workspace, which must have the reference's content. The fork stays, for verify.
 func (s *Session) checkCommitToFork(ctx context.Context) bool {
 	name, path := "saved-"+filepath.Base(s.NewPath()), s.NewPath()
-	s.Executor.files.RLock()
+	release := s.Executor.useFiles()
 	err := s.runCall(ctx, &history.Operation{}, func(ctx context.Context) error {
 		if _, err := s.Executor.Client.Commit(ctx, s.path, client.CommitOptions{ToFork: name}); err != nil {
 			return err
 		}
-		_, err := s.Executor.Client.Mount(ctx, name, path, client.MountOptions{ReadOnly: true})
+		_, err := s.Executor.Client.Mount(ctx, name, path, client.MountOptions{ReadOnly: true, Complete: s.mustBeComplete})
 		return err
 	})
 	if err == nil {
 		var actual tree.Listing
 		if actual, err = tree.Scan(path); err == nil {
-			err = tree.CompareListings(dropTimes(s.scanReference()), dropTimes(actual))
+			err = history.CompareSnapshots(history.NewSnapshot(s.scanReference()), history.NewSnapshot(actual))
 		}
 	}
-	s.Executor.files.RUnlock()
+	release()
 	if err != nil && !isRetryable(err) {
 		s.reportFailure("P2: commit to a fork", err)
 	}
@@ -90,19 +93,10 @@ func (s *Session) checkCommitToFork(ctx context.Context) bool {
 	return err == nil
 }
 
-// dropTimes clears the modification times, since a change of one alone is not saved.
-func dropTimes(listing tree.Listing) tree.Listing {
-	for path, entry := range listing {
-		entry.ModifiedNanos = 0
-		listing[path] = entry
-	}
-	return listing
-}
-
 // PlayAppendRun appends to the journal with a union merge, which must never be refused.
 func (d *Driver) PlayAppendRun(ctx context.Context, workspace string) {
 	d.playRun(ctx, workspace, func(s *Session) bool {
-		if !s.AppendToJournal() || s.Random.IntN(6) == 0 && !s.Rebase(ctx, client.MergeUnion) {
+		if !s.AppendToJournal() || !s.MigrateSometimes(ctx) || s.Random.IntN(6) == 0 && !s.Rebase(ctx, client.MergeUnion) {
 			return false
 		}
 		_, isUsable := s.Commit(ctx, client.CommitOptions{Merge: client.MergeUnion})
@@ -158,7 +152,7 @@ func (d *Driver) chooseOldGeneration(ctx context.Context, workspace string) uint
 // PlayHistoricalRun edits an old generation, whose commit must conflict with all that happened since.
 func (d *Driver) PlayHistoricalRun(ctx context.Context, workspace string) {
 	if generation := d.chooseOldGeneration(ctx, workspace); generation != 0 {
-		if s := d.OpenSession(ctx, workspace, client.MountOptions{Generation: generation, Lazy: d.Random.IntN(4) == 0}); s != nil {
+		if s := d.OpenSession(ctx, workspace, client.MountOptions{Generation: generation, Complete: d.Random.IntN(4) == 0}); s != nil {
 			d.sleepBriefly()
 			s.PlayEditStep(ctx)
 			s.Close(ctx)

@@ -12,10 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/test/history"
 )
 
@@ -30,6 +28,8 @@ type Driver struct {
 	NewPath func() string
 	// CallTimeouts holds the timeouts that each call chooses from.
 	CallTimeouts []time.Duration
+	// Peers are the executors to which sessions migrate, if any.
+	Peers []*Executor
 }
 
 // runCall records one request. ctx only detects a stall.
@@ -81,20 +81,27 @@ type Session struct {
 	// Generation is the mount's base.
 	Generation uint64
 
-	workspace, path, reference         string
-	isLazy, wasReadOnly                bool
+	workspace, path, reference string
+	// firstPath names the session in the history, also after it has migrated. original is the mount that it left last, or nil.
+	firstPath string
+	original  *Session
+	// isComplete says that the mount began complete, so that it does not depend on the device server. A rebase keeps that only with mustBeComplete.
+	mustBeComplete, isComplete         bool
 	damageCount, lossCount, spaceEpoch int64
-	shutdownEpoch                      int64
+	deviceServerEpoch                  int64
 	edits                              []string
 	journalTail                        string
 	commitCount                        int
 }
 
 func (s *Session) newOperation(kind history.Kind) *history.Operation {
-	operation := &history.Operation{Kind: kind, Workspace: s.workspace, Executor: s.Executor.Name, MountPath: s.path, Edits: s.edits, JournalTail: s.journalTail}
+	operation := &history.Operation{
+		Kind: kind, Workspace: s.workspace, Executor: s.Executor.Name, MountPath: s.firstPath, Edits: s.edits, JournalTail: s.journalTail,
+	}
 	s.edits = nil
 	if kind != history.Mount {
-		operation.Content = history.NewSnapshot(s.scanReference())
+		listing := s.scanReference()
+		operation.Content, operation.DirectoryIDs = history.NewSnapshot(listing), s.identifyDirectories(listing)
 	}
 	return operation
 }
@@ -111,20 +118,28 @@ func (s *Session) isDamaged() bool { return s.Executor.damageCount.Load() != s.d
 
 func (s *Session) isLost() bool { return s.Executor.lossCount.Load() != s.lossCount }
 
-// reportFailure records err as a violation, unless the mount's kind or a fault explains it. It returns false.
+func (s *Session) wasServerKilled() bool {
+	return s.deviceServerEpoch%2 == 1 || s.Executor.deviceServerEpoch.Load() != s.deviceServerEpoch
+}
+
+// readFaultCounts starts the time from which the executor's faults explain the session's failures.
+func (s *Session) readFaultCounts() {
+	s.damageCount, s.lossCount, s.spaceEpoch = s.Executor.damageCount.Load(), s.Executor.lossCount.Load(), s.Executor.spaceEpoch.Load()
+	s.deviceServerEpoch = s.Executor.deviceServerEpoch.Load()
+}
+
+func (s *Session) wasDiskFull() bool {
+	return s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
+}
+
+// reportFailure records err as a violation, unless a fault explains it. It returns false.
 func (s *Session) reportFailure(action string, err error) bool {
-	wasFull := s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
-	wasShutDown := s.shutdownEpoch%2 == 1 || s.Executor.shutdownEpoch.Load() != s.shutdownEpoch
-	isLazyFailure := s.Executor.HasOutages && errors.Is(err, syscall.EIO) ||
-		wasShutDown && slices.Contains([]syscall.Errno{syscall.ENOTCONN, syscall.ECONNABORTED, syscall.ESTALE}, getErrno(err))
-	// A restarted executor makes a lazy mount read-only while it replaces it. Close checks that this ends.
-	if wasShutDown && errors.Is(err, syscall.EROFS) {
-		isLazyFailure, s.wasReadOnly = true, true
-	}
+	readErrnos := []syscall.Errno{syscall.EIO, syscall.ENOTCONN, syscall.ECONNABORTED}
+	isReadFailure := errors.Is(err, client.ErrBaseReadFailed) || slices.Contains(readErrnos, getErrno(err))
 	// overlayfs gives EXDEV for a rename whose redirect it cannot store.
 	isSpaceFailure := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EXDEV)
-	if !s.isDamaged() && (!s.isLazy || !isLazyFailure) && (!wasFull || !isSpaceFailure) {
-		s.History.AddViolation("%s in mount %q (lazy=%v) of %q on %s, after %q: %w", action, s.path, s.isLazy, s.workspace, s.Executor.Name, s.edits, err)
+	if !s.isDamaged() && (!s.wasServerKilled() || s.isComplete || !isReadFailure) && (!s.wasDiskFull() || !isSpaceFailure) {
+		s.History.AddViolation("%s in mount %q (complete=%v) of %q on %s, after %q: %w", action, s.path, s.isComplete, s.workspace, s.Executor.Name, s.edits, err)
 	}
 	return false
 }
@@ -136,8 +151,8 @@ func (d *Driver) OpenSession(ctx context.Context, workspace string, options clie
 
 // openSession mounts mounted, which is workspace itself or a fork of its generation forkedGeneration.
 func (d *Driver) openSession(ctx context.Context, workspace, mounted string, forkedGeneration uint64, options client.MountOptions) *Session {
-	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), reference: d.NewPath(), isLazy: options.Lazy}
-	if !s.mountWorkspace(ctx, mounted, forkedGeneration, options) {
+	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), reference: d.NewPath(), mustBeComplete: options.Complete}
+	if s.firstPath = s.path; !s.mountWorkspace(ctx, mounted, forkedGeneration, options) {
 		s.Close(ctx)
 		return nil
 	}
@@ -145,15 +160,16 @@ func (d *Driver) openSession(ctx context.Context, workspace, mounted string, for
 }
 
 func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGeneration uint64, options client.MountOptions) bool {
-	s.Executor.files.RLock()
-	defer s.Executor.files.RUnlock()
-	s.damageCount, s.lossCount, s.spaceEpoch = s.Executor.damageCount.Load(), s.Executor.lossCount.Load(), s.Executor.spaceEpoch.Load()
-	s.shutdownEpoch = s.Executor.shutdownEpoch.Load()
+	defer s.Executor.useFiles()()
+	s.readFaultCounts()
 	operation := s.newOperation(history.Mount)
 	defer s.History.AddOperation(operation)
 	err := s.runCall(ctx, operation, func(ctx context.Context) error {
 		mount, err := s.Executor.Client.Mount(ctx, mounted, s.path, options)
-		operation.Generation = mount.Generation
+		s.isComplete = s.mustBeComplete || mount.Complete
+		if operation.Generation = mount.Generation; err == nil && !mount.Complete {
+			s.Executor.IncompleteMountCount.Add(1)
+		}
 		return err
 	})
 	operation.Outcome = classifyError(err)
@@ -163,14 +179,19 @@ func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGene
 	if err == nil {
 		return s.observeSnapshot(operation)
 	}
-	if entries, readErr := os.ReadDir(s.path); operation.Outcome == history.NotApplied && (len(entries) > 0 || readErr != nil && !errors.Is(readErr, fs.ErrNotExist)) {
+	isCollected := options.Generation != 0 && errors.Is(err, client.ErrNotFound)
+	s.checkFailedMount(operation, isRetryable(err) || isCollected)
+	return false
+}
+
+func (s *Session) checkFailedMount(operation *history.Operation, isErrorAllowed bool) {
+	entries, readErr := os.ReadDir(s.path)
+	if operation.Outcome == history.NotApplied && (len(entries) > 0 || readErr != nil && !errors.Is(readErr, fs.ErrNotExist)) {
 		s.History.AddViolation("P5: the failed mount left %d entries (%v) in %v", len(entries), readErr, operation)
 	}
-	isCollected := options.Generation != 0 && errors.Is(err, client.ErrNotFound)
-	if !isRetryable(err) && !isCollected {
+	if !isErrorAllowed {
 		s.History.AddViolation("P5: the error is not retryable in %v", operation)
 	}
-	return false
 }
 
 // observeSnapshot makes the reference a copy of the mount, and records the content.
@@ -179,7 +200,8 @@ func (s *Session) observeSnapshot(operation *history.Operation) bool {
 	if err := errors.Join(os.RemoveAll(s.reference), os.Mkdir(s.reference, 0o755), tree.Copy(s.path, s.reference)); err != nil {
 		return s.reportFailure("first read", err)
 	}
-	operation.Observed, operation.IsObserved = history.NewSnapshot(s.scanReference()), true
+	listing := s.scanReference()
+	operation.Observed, operation.ObservedDirectoryIDs, operation.IsObserved = history.NewSnapshot(listing), s.identifyDirectories(listing), true
 	return true
 }
 
@@ -194,8 +216,7 @@ func getErrno(err error) syscall.Errno {
 // ApplyEdit applies edit to the mount and to the reference, where it must have the same result.
 // It also edits a damaged mount, whose commit must then fail or hold the reference's content.
 func (s *Session) ApplyEdit(edit Edit) bool {
-	s.Executor.files.RLock()
-	defer s.Executor.files.RUnlock()
+	defer s.Executor.useFiles()()
 	if s.isLost() {
 		return false
 	}
@@ -237,8 +258,7 @@ func (s *Session) AppendToJournal() bool {
 
 // CheckContent checks that the mount still shows its base plus its own changes.
 func (s *Session) CheckContent() bool {
-	s.Executor.files.RLock()
-	defer s.Executor.files.RUnlock()
+	defer s.Executor.useFiles()()
 	actual, err := tree.Scan(s.path)
 	if err == nil {
 		err = history.CompareSnapshots(history.NewSnapshot(s.scanReference()), history.NewSnapshot(actual))
@@ -249,7 +269,9 @@ func (s *Session) CheckContent() bool {
 // finishOperation records operation, and returns whether the session can go on.
 func (s *Session) finishOperation(operation *history.Operation, err error) bool {
 	s.History.AddOperation(operation)
-	if err != nil && !isRetryable(err) && operation.Outcome != history.Refused {
+	// The checker decides whether a precondition is invalid.
+	isInvalidPrecondition := len(operation.RequireUnchanged) > 0 && errors.Is(err, client.ErrInvalidArgument)
+	if err != nil && !isRetryable(err) && operation.Outcome != history.Refused && !isInvalidPrecondition {
 		return s.reportFailure(operation.String(), err)
 	}
 	return operation.Outcome != history.Unknown && !s.isDamaged()
@@ -288,22 +310,26 @@ func (s *Session) Commit(ctx context.Context, options client.CommitOptions) (out
 	if operation.Outcome == history.Succeeded {
 		operation.Generation, s.journalTail = result.Generation, ""
 		// A repeat must return the same generation, with or without a request ID.
-		if s.Random.IntN(8) == 0 && !s.isDamaged() && s.runCall(ctx, &history.Operation{}, commit) == nil && result.Generation != operation.Generation && !s.isDamaged() {
+		isRepeated := s.Random.IntN(8) == 0 && !s.isDamaged() && s.runCall(ctx, &history.Operation{}, commit) == nil
+		if isRepeated && result.Generation != operation.Generation && !s.isDamaged() {
 			s.History.AddViolation("I5: a repeat returned %+v for %v", result, operation)
 		}
 	}
-	return operation.Outcome, s.finishOperation(operation, err)
+	if isUsable = s.finishOperation(operation, err); isUsable && operation.Outcome == history.Succeeded {
+		s.checkOriginalCannotCommit(ctx)
+	}
+	return operation.Outcome, isUsable
 }
 
 // Rebase moves the mount to the head and reads all of it.
 func (s *Session) Rebase(ctx context.Context, merge client.MergeMode) bool {
-	s.Executor.files.RLock()
-	defer s.Executor.files.RUnlock()
+	defer s.Executor.useFiles()()
 	if s.isDamaged() {
 		return false
 	}
 	operation := s.newOperation(history.Rebase)
 	operation.IsUnion = merge == client.MergeUnion
+	s.isComplete = s.mustBeComplete
 	// A repeat would be a second rebase, so an unknown outcome ends the session.
 	err := s.resolveCall(ctx, operation, func() bool { return true }, func(ctx context.Context) error {
 		result, err := s.Executor.Client.Rebase(ctx, s.path, client.RebaseOptions{Merge: merge})
@@ -345,29 +371,14 @@ func (s *Session) CheckUnmount(ctx context.Context) {
 	}
 }
 
-// checkWritable requires that the mount is writable once its executor has recovered it. A later restart must not hide a failure.
-func (s *Session) checkWritable(ctx context.Context) {
-	for ; !s.isDamaged(); time.Sleep(retryInterval) {
-		epoch := s.Executor.shutdownEpoch.Load()
-		_, statusErr := s.Executor.Client.GetStatus(ctx, s.path)
-		err := unix.Access(s.path, unix.W_OK)
-		if err == nil {
-			return
-		}
-		isRecovered := statusErr == nil && epoch%2 == 0 && s.Executor.shutdownEpoch.Load() == epoch
-		if (isRecovered || ctx.Err() != nil) && !s.isDamaged() {
-			s.History.AddViolation("mount %q on %s is not writable after a restart (recovered=%v): %w", s.path, s.Executor.Name, isRecovered, err)
-			return
-		}
-	}
-}
-
 // Close discards the mount, if there is one, and waits for an unreachable executor.
 func (s *Session) Close(ctx context.Context) {
 	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
-	if s.wasReadOnly {
-		s.checkWritable(ctx)
-	}
+	s.removeOriginal(ctx)
+	s.removeMount(ctx)
+}
+
+func (s *Session) removeMount(ctx context.Context) {
 	if err := RemoveMount(ctx, s.Executor.Client, s.path); errors.Is(err, client.ErrInternal) {
 		s.History.AddViolation("an internal error in the unmount of %q on %s: %w", s.path, s.Executor.Name, err)
 	} else if err != nil {

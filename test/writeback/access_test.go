@@ -18,13 +18,13 @@ func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
 		t.Skip("this test needs root to act as other users")
 	}
 	t.Parallel()
-	const socketGroup, owner, neighbor, outsider = 61000, 61001, 61002, 61003
+	const socketGroup, owner, groupMember, nonmember = 61000, 61001, 61002, 61003
 	cluster := testcluster.Start(t, testcluster.Config{ExecutorFlags: []string{"--socket-group", strconv.Itoa(socketGroup)}})
 	executor := cluster.Executors[0]
 	runAs := func(userID uint32, arguments ...string) string {
 		command := exec.Command(cluster.Binary, append(arguments, "--json", "--socket", executor.Socket)...)
 		credential := &syscall.Credential{Uid: userID, Gid: userID, Groups: []uint32{socketGroup}}
-		if userID == outsider {
+		if userID == nonmember {
 			credential.Groups = nil
 		}
 		command.Dir, command.SysProcAttr = "/", &syscall.SysProcAttr{Credential: credential}
@@ -34,16 +34,16 @@ func TestMountIsUsedOnlyByItsOwner(t *testing.T) {
 	w := newWorkspace(t, cluster, "echo 1 > a")
 	r := w.mountWith(0, client.MountOptions{Owner: &client.Owner{UID: owner, GID: owner}}).execute("echo 2 > a")
 
-	require.Contains(t, runAs(outsider, "list"), "permission_denied")
-	require.Contains(t, runAs(neighbor, "list"), w.name)
-	require.NotContains(t, runAs(neighbor, "mounts"), r.ID)
+	require.Contains(t, runAs(nonmember, "list"), "permission_denied")
+	require.Contains(t, runAs(groupMember, "list"), w.name)
+	require.NotContains(t, runAs(groupMember, "mounts"), r.ID)
 	for _, arguments := range [][]string{
 		{"status", r.Path}, {"commit", r.Path}, {"rebase", r.Path}, {"unmount", r.Path, "--discard"},
 		{"mount", w.name, cluster.NewPath()}, // Its parent belongs to root.
 		{"mount", w.name, cluster.NewPath(), "--owner", "0:0"},
 		{"create", "copied", "--from", r.Path}, {"drain"},
 	} {
-		require.Contains(t, runAs(neighbor, arguments...), "permission_denied", arguments)
+		require.Contains(t, runAs(groupMember, arguments...), "permission_denied", arguments)
 	}
 	require.Contains(t, runAs(owner, "commit", r.Path), `"changed":true`)
 	require.Equal(t, strconv.Itoa(owner)+"@"+executor.Name, w.readLog()[0].Author)

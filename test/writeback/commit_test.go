@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -61,11 +61,12 @@ func testReadOnlyMount(t *testing.T, cluster *testcluster.Cluster) {
 
 func testRepeatedCommits(t *testing.T, cluster *testcluster.Cluster) {
 	w := newWorkspace(t, cluster, "echo 1 > a; echo 1 > b; mkdir d; echo 1 > d/c")
-	r := w.mount(0, "touch a")
-	require.Equal(t, client.CommitResult{Workspace: w.name, Generation: 1, Skipped: []client.SkippedPath{}}, r.commit(plain))
+	r := w.mount(0, "cat a; touch d")
+	require.Equal(t, client.CommitResult{Workspace: w.name, Generation: 1, Skipped: []client.SkippedPath{}}, withoutTimings(r.commit(plain)))
 
 	r.execute("echo 2 > a; rm -r d; echo 2 > new")
-	require.Equal(t, []client.Change{{Path: "a", Kind: client.Modified}, {Path: "d", Kind: client.Deleted}, {Path: "d/c", Kind: client.Deleted}, {Path: "new", Kind: client.Added}}, r.listChanges())
+	require.Equal(t, []client.Change{{Path: "a", Kind: client.Modified}, {Path: "d", Kind: client.Deleted},
+		{Path: "d/c", Kind: client.Deleted}, {Path: "new", Kind: client.Added}}, r.listChanges())
 	requireCode(t, r.client.Unmount(t.Context(), r.Path, client.UnmountOptions{}), client.ErrUncommittedChanges)
 	require.EqualValues(t, 2, r.commit(plain).Generation)
 	require.Empty(t, r.listChanges())
@@ -137,13 +138,21 @@ func testStagedCommit(t *testing.T, cluster *testcluster.Cluster) {
 	require.Equal(t, "2500\n", w.readHead()["e/2500"])
 }
 
+// withoutTimings drops the field that describes the call, and not its commit.
+func withoutTimings(result client.CommitResult) client.CommitResult {
+	result.Timings = nil
+	return result
+}
+
 func testRequestIDs(t *testing.T, cluster *testcluster.Cluster) {
 	w := newWorkspace(t, cluster, "echo 1 > a")
 	keyed := client.CommitOptions{RequestID: "job-1"}
 	r := w.mount(0, "echo 2 > a")
-	first := r.commit(keyed)
-	require.Equal(t, first, r.commit(keyed))
-	require.Equal(t, first, r.execute("echo 3 > a").commit(keyed))
+	first := withoutTimings(r.commit(keyed))
+	require.False(t, first.Replayed)
+	first.Replayed = true
+	require.Equal(t, first, withoutTimings(r.commit(keyed)))
+	require.Equal(t, first, withoutTimings(r.execute("echo 3 > a").commit(keyed)))
 	require.Len(t, r.listChanges(), 1)
 	for _, script := range []string{"", "echo 2 > b"} {
 		other := w.mount(1, script)

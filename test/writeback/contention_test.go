@@ -93,7 +93,7 @@ func TestAppendingWritersNeedTwoAttempts(t *testing.T) {
 	requireConsecutive(t, results, 2)
 }
 
-func TestRerunsOfACounterTakeTurns(t *testing.T) {
+func TestRerunsOfACounterAreSerialized(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 0 > counter")
@@ -137,8 +137,8 @@ func TestPausedHolderDoesNotBlockOthers(t *testing.T) {
 	require.EqualValues(t, 2, w.change("echo 2 > a"))
 }
 
-// startStorm has several mounts append to the file "log" until the returned function is called.
-func startStorm(w *workspace) (stop func()) {
+// startContendingWriters has several mounts append to the file "log" until the returned function is called.
+func startContendingWriters(w *workspace) (stop func()) {
 	var isDone atomic.Bool
 	var group errgroup.Group
 	for index := range 8 {
@@ -162,11 +162,11 @@ func startStorm(w *workspace) (stop func()) {
 	}
 }
 
-func TestStagedCommitAndRestoreLandAmidAStorm(t *testing.T) {
+func TestStagedCommitAndRestoreSucceedUnderContention(t *testing.T) {
 	t.Parallel()
 	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "touch log")
 	r := w.mount(0, "mkdir d; seq -f d/%g 5000 | xargs touch; echo large >> log")
-	defer startStorm(w)()
+	defer startContendingWriters(w)()
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
 	defer cancel()
 	result, err := r.client.Commit(ctx, r.Path, union)

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/bench/tree"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -58,7 +58,7 @@ func TestCommitToForkSharesThePacksOfTheBase(t *testing.T) {
 
 	require.NoError(t, r.client.Unmount(t.Context(), r.Path, client.UnmountOptions{Discard: true}))
 	w.change("rm -r d inline")
-	w.collectUntilLogLength(1)
+	w.collectUntilLogLength(2) // The head, and the generation that the fork inherits.
 	problems, err := r.client.Verify(t.Context(), "")
 	require.NoError(t, err)
 	require.Empty(t, problems)

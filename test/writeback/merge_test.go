@@ -30,8 +30,10 @@ var mergeCases = []struct {
 	{name: "equal appends", base: "echo 1 > a", theirs: "echo 2 >> a", ours: "echo 2 >> a", options: mergeUnion, expected: files{"a": "1\n2\n2\n"}},
 	{name: "both create", theirs: "mkdir d; echo 1 > d/a", ours: "mkdir d; echo 2 > d/a", options: mergeUnion, expected: files{"d/a": "1\n2\n"}},
 	{name: "both delete", base: "mkdir d; echo 1 > d/a", theirs: "rm -r d", ours: "rm -r d; echo 1 > b", options: mergeText, expected: files{"b": "1\n"}},
-	{name: "binary", base: `printf '\0a\nb\nc\n' > a`, theirs: `printf '\0A\nb\nc\n' > a`, ours: `printf '\0a\nb\nC\n' > a`, options: mergeUnion, conflicts: []string{"a"}},
-	{name: "mode and binary content", base: `printf '\0a' > a`, theirs: `printf '\0b' > a`, ours: "chmod 755 a", options: mergeText, expected: files{"a": "\x00b"}},
+	{name: "binary", base: `printf '\0a\nb\nc\n' > a`, theirs: `printf '\0A\nb\nc\n' > a`,
+		ours: `printf '\0a\nb\nC\n' > a`, options: mergeUnion, conflicts: []string{"a"}},
+	{name: "mode and binary content", base: `printf '\0a' > a`, theirs: `printf '\0b' > a`,
+		ours: "chmod 755 a", options: mergeText, expected: files{"a": "\x00b"}},
 	{name: "edit of a deleted file", base: "echo 1 > a", theirs: "rm a", ours: "echo 2 >> a", options: mergeUnion, conflicts: []string{"a"}},
 	{name: "deletion of an edited file", base: "echo 1 > a", theirs: "echo 2 >> a", ours: "rm a", options: mergeUnion, conflicts: []string{"a"}},
 	{name: "addition to a deleted directory", base: "mkdir d", theirs: "rmdir d", ours: "echo 1 > d/a", options: mergeUnion, conflicts: []string{"d/a"}},
@@ -93,7 +95,11 @@ func TestMergeAndRebase(t *testing.T) {
 						return
 					}
 					require.NoError(t, err)
-					require.Equal(t, c.skipped, listSkippedPaths(skipped))
+					expectedSkipped := c.skipped
+					if operation == "commit" && c.name == "regenerable file" { // Storage omits the directory with its file.
+						expectedSkipped = append([]string{"__pycache__"}, expectedSkipped...)
+					}
+					require.Equal(t, expectedSkipped, listSkippedPaths(skipped))
 					if operation == "rebase" {
 						require.Equal(t, c.expected, r.readFiles())
 						r.commit(plain)
@@ -121,8 +127,8 @@ func TestChangesAfterAMerge(t *testing.T) {
 		require.Equal(t, 1, r.commit(union).Attempts)
 
 		// Storage never received the skipped directory.
-		r.execute("echo 1 > p/__pycache__/n").failCommit(plain, client.ErrConflict)
-		require.False(t, r.commit(text).Changed)
+		require.False(t, r.execute("echo 1 > p/__pycache__/n").commit(plain).Changed)
+		require.False(t, r.execute("echo 1 > p/__pycache__/o").commit(text).Changed)
 		require.Empty(t, r.listChanges())
 		require.Equal(t, files{"log": "base\ntheirs\nours1\nours2\n"}, w.readHead())
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
@@ -20,10 +21,21 @@ import (
 
 var pauseDuration = flag.Duration("pause", 3*time.Second, "how long TestPausedRunKeepsItsBase pauses the run's executor")
 
+// executorDeadlineContext has a deadline that only the executor enforces. A client that gave up by itself
+// would report outcome_unknown whatever the executor's verdict, depending on how both are scheduled.
+type executorDeadlineContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c executorDeadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+// commitWithin returns the executor's verdict on a commit with timeout.
 func (r *run) commitWithin(timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
+	ctx, cancel := context.WithTimeout(r.t.Context(), testcluster.WaitTimeout)
 	defer cancel()
-	_, err := r.client.Commit(ctx, r.Path, plain)
+	_, err := r.client.Commit(executorDeadlineContext{ctx, time.Now().Add(timeout)}, r.Path, plain)
+	assert.NoError(r.t, ctx.Err(), "the executor ignored the deadline")
 	return err
 }
 
@@ -79,6 +91,7 @@ func TestPendingCommitHasOneResult(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Config{})
 	w := newWorkspace(t, cluster, "echo 1 > a")
 	accepted, refused := w.mount(0, "echo 1 > b"), w.mount(0, "echo 3 > a")
+	touched := w.mount(0, "touch -d @1000 a")
 	w.change("echo 2 > a")
 	// The leader appends each commit, and cannot learn whether it is replicated.
 	leader := cluster.WaitForLeader()
@@ -90,8 +103,16 @@ func TestPendingCommitHasOneResult(t *testing.T) {
 	for _, r := range []*run{accepted, refused} {
 		go func() { failures <- r.commitWithin(time.Second) }()
 	}
-	requireCode(t, <-failures, client.ErrOutcomeUnknown)
-	requireCode(t, <-failures, client.ErrOutcomeUnknown)
+	requireHead := client.CommitOptions{RequireHead: true}
+	go func() {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := touched.client.Commit(ctx, touched.Path, requireHead)
+		failures <- err
+	}()
+	for range 3 {
+		requireCode(t, <-failures, client.ErrOutcomeUnknown)
+	}
 
 	// With every node dead nothing can be sent, and the outcome is still unknown.
 	for _, node := range cluster.Storage {
@@ -110,6 +131,7 @@ func TestPendingCommitHasOneResult(t *testing.T) {
 	require.EqualValues(t, 3, result.Generation)
 	require.False(t, accepted.commit(plain).Changed)
 	refused.failCommit(plain, client.ErrConflict)
+	require.False(t, touched.commit(requireHead).Changed, "times alone never conflict")
 	require.Len(t, w.readLog(), 3)
 }
 
@@ -184,7 +206,7 @@ func TestDamagedBaseCannotCommitItsBytes(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Overlay})
 	w := newWorkspace(t, cluster, "head -c 1000000 /dev/urandom > large")
-	r, lazy := w.mount(1, ""), w.mountWith(1, client.MountOptions{Lazy: true})
+	r := w.mount(1, "")
 	require.NoError(t, filepath.WalkDir(filepath.Join(cluster.Executors[1].DataDirectory, "cache"), func(path string, entry fs.DirEntry, err error) error {
 		if info, statErr := os.Stat(path); err == nil && statErr == nil && entry.Type().IsRegular() && info.Size() >= 1000000 {
 			runShell(t, "/", "dd if=/dev/zero bs=4096 count=100 conv=notrunc of="+path)
@@ -196,10 +218,6 @@ func TestDamagedBaseCannotCommitItsBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, mounts[0].Problem, "damaged")
 	require.True(t, maps.Equal(w.mount(0, "").readFiles(), w.readHead()), "a new mount has the right bytes")
-
-	lazy.execute("tail -c +2 large > shifted").commit(plain)
-	head := w.readHead()
-	require.True(t, head["large"][1:] == head["shifted"], "a lazy mount serves only verified bytes") //nolint:testifylint // Equal would print megabytes.
 }
 
 func TestExpiredLeaseKeepsChanges(t *testing.T) {

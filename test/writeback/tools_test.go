@@ -45,10 +45,10 @@ func testQueries(t *testing.T, cluster *testcluster.Cluster) {
 	requireTools(t, "git", "sqlite3")
 	w := newWorkspace(t, cluster, createRepository+createDatabase("m.db")+createDatabase("memory"))
 	// The read-only queries leave an empty log and a shared-memory file behind.
-	const queries = `before=$(cksum < .git/index); touch module.py; git status; git diff; test "$before" != "$(cksum < .git/index)"
+	const queries = `before=$(cksum < .git/index); touch -d '1 hour ago' module.py; git status; git diff; test "$before" != "$(cksum < .git/index)"
 		sqlite3 m.db 'SELECT * FROM t'; sqlite3 -readonly m.db 'SELECT * FROM t'; sqlite3 -readonly memory 'SELECT * FROM t'; test -e memory-shm`
 	r := w.mount(0, queries)
-	require.Empty(t, r.listChanges())
+	require.Equal(t, []client.Change{{Path: "module.py", Kind: client.Touched}}, r.listChanges())
 	w.change(queries + "; git branch other; sqlite3 m.db 'INSERT INTO t VALUES (2)'")
 	require.Equal(t, 1, r.execute("echo 1 > note").commit(plain).Attempts)
 	r.unmount()
@@ -143,5 +143,6 @@ func TestConcurrentRunsOfToolsAllCommit(t *testing.T) {
 		return newShell(directory, fmt.Sprintf("git status; python3 -c 'import module'; sqlite3 m.db 'SELECT * FROM t'; mkdir notes; echo 1 > notes/%d", index)).Run()
 	})
 	requireConsecutive(t, results, 2)
-	require.Equal(t, fmt.Sprintf("ok\n%d\n", *writerCount), runShell(t, w.mount(0, "").Path, "git fsck --no-progress; sqlite3 m.db 'PRAGMA integrity_check'; ls notes | wc -l"))
+	require.Equal(t, fmt.Sprintf("ok\n%d\n", *writerCount),
+		runShell(t, w.mount(0, "").Path, "git fsck --no-progress; sqlite3 m.db 'PRAGMA integrity_check'; ls notes | wc -l"))
 }

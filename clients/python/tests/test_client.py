@@ -79,7 +79,7 @@ def test_history_and_operations(client, workspace):
     client.export(fork, output)
     with tarfile.open(fileobj=io.BytesIO(output.getvalue())) as archive:
         assert archive.extractfile("large").read() == content
-    rules = snapws.PathRules(exclude=["*.tmp"])
+    rules = snapws.PathRules(exclude=["*.tmp"], merge=[snapws.MergeRule("*.json", "json")])
     assert client.set_rules(workspace, rules) == client.get_rules(workspace) == rules
     assert client.prefetch(workspace) == 3
     assert {location.name for location in client.locate(workspace)} <= {"executor-0"}

@@ -17,8 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 // Runs must not read the cache, which holds other workspaces too.
@@ -36,6 +35,8 @@ type Config struct {
 	Directory string
 	// SizeLimit bounds the bytes in Directory. The default is half of its file system.
 	SizeLimit int64
+	// Observer is optional.
+	Observer Observer
 }
 
 // Cache is a bounded set of workspaces, evicted whole in least recently used order.
@@ -46,11 +47,15 @@ type Cache struct {
 	stateLog recordLog
 	// used counts the bytes on disk, and reserved those that Writers are about to add.
 	used, reserved atomic.Int64
+	writerCount    atomic.Int64
 	// spaceMutex serializes reservations.
-	spaceMutex sync.Mutex
-	onRetired  atomic.Pointer[func(segmentPath string)]
-	changed    chan struct{}
-	pages      pageReserve
+	spaceMutex      sync.Mutex
+	onRetired       atomic.Pointer[func(segmentPath string)]
+	allocationGuard atomic.Pointer[AllocationGuard]
+	changed         chan struct{}
+	pages           pageReserve
+	// deletionMutex is read-locked for each deleted file whose space is still being freed.
+	deletionMutex sync.RWMutex
 
 	// mutex may be taken with a workspace's locks held, never the other way around.
 	mutex              sync.Mutex
@@ -68,13 +73,15 @@ type slot struct {
 	loadMutex sync.Mutex
 	// loaded changes only with both loadMutex and the cache's mutex held, and becomes nil only without references.
 	loaded *Workspace
+	// inherited holds incomplete segments until the workspace is first loaded.
+	inherited []*Segment
 
 	// The rest is guarded by the cache's mutex.
 	referenceCount int
 	usedTime       time.Time
-	generation     manifest.Generation
-	complete       bool
-	dirty          bool // The state log lacks the last three fields.
+	// summaries is indexed by TreeKey.ForkID.
+	summaries map[id.Workspace]Summary
+	dirty     bool // The state log lacks the last two fields.
 }
 
 func (s *slot) addUsage(byteCount int64) {
@@ -97,6 +104,9 @@ func Open(config Config) (*Cache, error) {
 			return nil, fmt.Errorf("get the size of the file system of %q: %w", config.Directory, err)
 		}
 		config.SizeLimit = int64(status.Blocks) * status.Bsize / 2
+	}
+	if config.Observer == nil {
+		config.Observer = noObserver{}
 	}
 	c := &Cache{config: config, slots: make(map[id.Workspace]*slot), holders: make(map[id.Mount]holder), changed: make(chan struct{}, 1)}
 	c.pages.requested = make(chan struct{}, 1)
@@ -135,6 +145,7 @@ func (c *Cache) Close() error {
 		}
 		s.loadMutex.Unlock()
 	}
+	c.waitForDeletions()
 	c.flushSummaries()
 	c.stateLog.append(c.encodeHeader(true))
 	return err
@@ -147,7 +158,7 @@ func (c *Cache) getDirectory(workspaceID id.Workspace) string {
 // getSlot creates the slot if necessary. The caller holds the mutex.
 func (c *Cache) getSlot(workspaceID id.Workspace) *slot {
 	if c.slots[workspaceID] == nil {
-		c.slots[workspaceID] = &slot{cache: c, id: workspaceID, usedTime: time.Unix(0, 0)}
+		c.slots[workspaceID] = &slot{cache: c, id: workspaceID, summaries: map[id.Workspace]Summary{}, usedTime: time.Unix(0, 0)}
 	}
 	return c.slots[workspaceID]
 }
@@ -191,46 +202,23 @@ func (c *Cache) releaseSlot(s *slot) {
 	s.usedTime, s.dirty = time.Now(), true
 }
 
-// Summary describes a cached workspace.
-type Summary struct {
-	WorkspaceID id.Workspace
-	// Generation is the newest one that was complete. Complete is false if chunks of it were lost since.
-	Generation manifest.Generation
-	Complete   bool
-}
-
-// ListWorkspaces describes the workspaces that have had a complete generation.
-func (c *Cache) ListWorkspaces() []Summary {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	summaries := make([]Summary, 0, len(c.slots))
-	for _, s := range c.slots {
-		if s.generation != 0 {
-			summaries = append(summaries, Summary{WorkspaceID: s.id, Generation: s.generation, Complete: s.complete})
-		}
-	}
-	return summaries
-}
-
-// Changed receives after the result of ListWorkspaces changes.
-func (c *Cache) Changed() <-chan struct{} { return c.changed }
-
-func (c *Cache) setSummary(s *slot, generation manifest.Generation, complete bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if s.generation == generation && s.complete == complete {
-		return
-	}
-	select {
-	case c.changed <- struct{}{}:
-	default:
-	}
-	s.generation, s.complete, s.dirty = generation, complete, true
-}
-
 // OnSegmentRetired sets the function that is told when new pins can no longer have a
 // segment. It may be told more than once, and must not wait for a call into the cache.
 func (c *Cache) OnSegmentRetired(notify func(segmentPath string)) { c.onRetired.Store(&notify) }
+
+// An AllocationGuard calls allocate, or fails with ENOSPC if other users of the disk were promised those bytes.
+type AllocationGuard func(byteCount int64, allocate func() error) error
+
+// SetAllocationGuard makes the preallocation of each segment go through guard.
+func (c *Cache) SetAllocationGuard(guard AllocationGuard) { c.allocationGuard.Store(&guard) }
+
+func (c *Cache) allocateFile(file *os.File, byteCount int64) error {
+	allocate := func() error { return unix.Fallocate(int(file.Fd()), 0, 0, byteCount) }
+	if guard := c.allocationGuard.Load(); guard != nil {
+		return (*guard)(byteCount, allocate)
+	}
+	return allocate()
+}
 
 func (c *Cache) notifyRetired(segmentPath string) {
 	if notify := c.onRetired.Load(); notify != nil {
@@ -249,6 +237,11 @@ func (c *Cache) removeFiles(directory string, keep func(name string) bool) {
 		if strings.HasSuffix(path, segmentSuffix) {
 			c.notifyRetired(path)
 		}
-		_ = os.RemoveAll(path)
+		// The last close frees the blocks and the page cache, and a mount must not wait for that.
+		file, err := os.OpenFile(path, unix.O_PATH|unix.O_NOFOLLOW, 0)
+		if _ = os.RemoveAll(path); err == nil {
+			c.deletionMutex.RLock()
+			go func() { _ = file.Close(); c.deletionMutex.RUnlock() }()
+		}
 	}
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -42,7 +42,9 @@ func (v version) replaceFiles(firstIndex, count, size int) version {
 		_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8), byte(v.generation), byte(v.generation >> 8)}).Read(data)
 		hash := chunk.ComputeHash(data)
 		v.chunks[hash] = data
-		changes = append(changes, manifest.Entry{Path: fmt.Sprintf("file%05d", index), Kind: manifest.File, Mode: 0o644, Size: int64(size), Chunks: []chunk.Hash{hash}})
+		changes = append(changes, manifest.Entry{
+			Path: fmt.Sprintf("file%05d", index), Kind: manifest.File, Mode: 0o644, Size: int64(size), Chunks: []chunk.Hash{hash},
+		})
 	}
 	v.tree = v.tree.Apply(changes)
 	return v
@@ -62,7 +64,7 @@ func tryPin(c *Cache, workspaceID id.Workspace, holder id.Mount, v version) (*Pi
 	}
 	defer w.Release()
 	w.CheckSegments()
-	pin := w.Pin(holder, v.generation, v.tree)
+	pin := w.Pin(holder, TreeKey{Generation: v.generation}, v.tree)
 	missing := w.ListMissing(v.tree)
 	writer, err := w.NewWriter(missing)
 	if err != nil {
@@ -232,7 +234,7 @@ func TestLogsAreBoundedAndKeepHeldManifests(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, len(w.trees), minPruneWeight/2+2)
 	for _, expected := range []version{first, v} {
-		tree, _ := w.GetTree(expected.generation)
+		tree, _ := w.GetTree(TreeKey{Generation: expected.generation})
 		require.Equal(t, expected.tree.Digest(), tree.Digest())
 		require.Empty(t, w.ListMissing(tree))
 	}
@@ -284,7 +286,7 @@ func TestFixture(t *testing.T) {
 	w, err := c.Acquire(workspaceID)
 	require.NoError(t, err)
 	for _, v := range []version{first, second} {
-		tree, _ := w.GetTree(v.generation)
+		tree, _ := w.GetTree(TreeKey{Generation: v.generation})
 		require.Equal(t, v.tree.Digest(), tree.Digest())
 		_, fetchedCount := pinVersion(t, c, workspaceID, id.Mount{}, v)
 		require.Zero(t, fetchedCount)

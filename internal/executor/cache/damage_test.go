@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 func flipByte(t *testing.T, path string) {
@@ -132,7 +132,7 @@ func TestDamageNeverReachesANewPin(t *testing.T) {
 					require.NotZero(t, c.ListWorkspaces())
 					again, fetchedCount := pinVersion(t, c, workspaceID, id.Mount{}, third)
 					require.Zero(t, fetchedCount)
-					require.Equal(t, third.generation, again.workspace.latest)
+					require.Equal(t, third.generation, again.workspace.getRecentKey().Generation)
 					require.Equal(t, measureDirectory(t, directory), c.GetUsage())
 				})
 			}
@@ -177,7 +177,7 @@ func TestScrubFindsAChangeThatAnAppendHid(t *testing.T) {
 	c, workspaceID, first := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 2, 1000)
 	pinVersion(t, c, workspaceID, id.Mount{}, first)
 	mounted, _ := pinVersion(t, c, workspaceID, id.Mount{}, first.replaceFiles(2, 1, 1000))
-	tail := mounted.workspace.tail
+	tail := mounted.workspace.tail.segment
 	flipByte(t, tail.path)
 	tail.stamp = tail.takeStamp()
 	require.NoError(t, mounted.CheckIntegrity())
@@ -189,7 +189,7 @@ func TestRemountingForgetsOnlyWhatAPowerLossDid(t *testing.T) {
 	for _, knownBefore := range []bool{false, true} {
 		directory, workspaceID, holder, v := t.TempDir(), id.New[id.Workspace](), id.New[id.Mount](), version{}.replaceFiles(0, 5, 1000)
 		mounted, _ := pinVersion(t, openCache(t, directory, 0), workspaceID, holder, v)
-		require.NoError(t, os.Truncate(mounted.workspace.tail.path, 0))
+		require.NoError(t, os.Truncate(mounted.workspace.tail.segment.path, 0))
 		if knownBefore {
 			require.ErrorIs(t, mounted.CheckIntegrity(), ErrDamaged)
 		}
@@ -205,7 +205,7 @@ func TestDeletingTheCacheWhileDownDoesNotHideDamage(t *testing.T) {
 		directory, workspaceID, holder, v := t.TempDir(), id.New[id.Workspace](), id.New[id.Mount](), version{}.replaceFiles(0, 5, 1000)
 		mounted, _ := pinVersion(t, openCache(t, directory, 0), workspaceID, holder, v)
 		if isDamaged {
-			flipByte(t, mounted.workspace.tail.path)
+			flipByte(t, mounted.workspace.tail.segment.path)
 		}
 		require.NoError(t, os.RemoveAll(directory))
 		for range 2 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 const (
@@ -33,9 +34,6 @@ func (c *Cache) getExcess(byteCount int64) int64 {
 	return reserved + c.used.Load() + byteCount - c.getCapacity()
 }
 
-// HasRoom reports whether byteCount more bytes fit without an eviction.
-func (c *Cache) HasRoom(byteCount int64) bool { return c.getExcess(byteCount) <= 0 }
-
 // tryReserve reserves byteCount bytes if that needs no eviction.
 func (c *Cache) tryReserve(byteCount int64) bool {
 	c.spaceMutex.Lock()
@@ -52,7 +50,8 @@ func (c *Cache) reserve(byteCount int64) error {
 	for !c.tryReserve(byteCount) {
 		excess := c.getExcess(byteCount)
 		if unused := c.getUnusedBytes(); unused < excess || excess > 0 && !c.evictOldest(anyTime) {
-			return apierror.New(apierror.NoSpace, "the cache needs %d more bytes, but its limit of %d bytes leaves %d beside what mounts use: unmount something or raise --cache-size",
+			return apierror.New(apierror.NoSpace,
+				"the cache needs %d more bytes, but its limit of %d bytes leaves %d beside what mounts use: unmount something or raise --cache-size",
 				byteCount, c.config.SizeLimit, max(0, byteCount-excess+unused))
 		}
 	}
@@ -61,12 +60,19 @@ func (c *Cache) reserve(byteCount int64) error {
 
 // Evict frees at least byteCount bytes if it can, for when the disk fills before the
 // limit is reached. It reports whether it evicted anything.
-func (c *Cache) Evict(byteCount int64) bool { return c.evictBytes(byteCount, anyTime) }
+func (c *Cache) Evict(byteCount int64) bool {
+	defer c.waitForDeletions()
+	return c.evictBytes(byteCount, anyTime)
+}
 
-// evictInBackground keeps room for the next cold mounts, because deleting a segment takes about as
-// long as fetching it. For that room it evicts nothing that was used recently.
+func (c *Cache) waitForDeletions() {
+	c.deletionMutex.Lock()
+	defer c.deletionMutex.Unlock()
+}
+
+// evictInBackground keeps room for the next cold mounts. For that room it evicts nothing that was used recently.
 func (c *Cache) evictInBackground(now time.Time) {
-	c.Evict(c.getExcess(0))
+	c.evictBytes(c.getExcess(0), anyTime)
 	c.evictBytes(c.getExcess(min(c.config.SizeLimit/16, 8<<30)), now.Add(-minEvictionAge))
 }
 
@@ -125,7 +131,7 @@ func (c *Cache) evictOldest(usedBy time.Time) bool {
 	_ = os.Remove(directory)
 	evictedBytes.Add(float64(oldest.usage.Load()))
 	oldest.addUsage(-oldest.usage.Load())
-	c.setSummary(oldest, 0, false)
+	c.retainSummaries(oldest, func(id.Workspace) bool { return false })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if oldest.referenceCount == 0 {

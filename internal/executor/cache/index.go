@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -20,11 +20,14 @@ type index map[chunk.Hash]indexEntry
 type indexEntry struct {
 	segment     *Segment
 	block, size uint32
+	// isPresent is false for a planned chunk until it is written.
+	isPresent bool
 }
 
-func (i index) add(segment *Segment, e extent) {
-	if _, found := i[e.hash]; !found {
-		i[e.hash] = indexEntry{segment: segment, block: e.block, size: e.size}
+// add keeps the position that a chunk has, because an image may name it.
+func (i index) add(segment *Segment, e extent, isPresent bool) {
+	if entry, found := i[e.hash]; !found || entry.segment == segment && entry.block == e.block {
+		i[e.hash] = indexEntry{segment: segment, block: e.block, size: e.size, isPresent: isPresent}
 	}
 }
 
@@ -35,27 +38,36 @@ func buildIndex(segments []*Segment) index {
 	}
 	result := make(index, count)
 	for _, segment := range segments {
+		// A chunk that is written between the two calls is in both lists.
+		missing := segment.listMissingExtents()
+		for _, e := range missing {
+			result.add(segment, e, false)
+		}
 		for _, e := range segment.getExtents() {
-			result.add(segment, e)
+			result.add(segment, e, true)
 		}
 	}
 	return result
 }
 
+func encodeExtents(extents []extent) (hashes []byte, sizes []uint32) {
+	hashes, sizes = make([]byte, 0, len(extents)*chunk.HashSize), make([]uint32, 0, len(extents))
+	for _, e := range extents {
+		hashes, sizes = append(hashes, e.hash[:]...), append(sizes, e.size)
+	}
+	return hashes, sizes
+}
+
 // encodeRecord describes the chunks from firstIndex on. The caller holds the mutex.
 func (s *Segment) encodeRecord(firstIndex int, epoch uint64) []byte {
-	added := s.extents[firstIndex:]
 	record := &pb.CacheSegmentRecord{
 		Id: s.id.Bytes(), FirstIndex: uint32(firstIndex), State: s.state, Tail: s.tail,
-		Hashes: make([]byte, 0, len(added)*chunk.HashSize), Sizes: make([]uint32, 0, len(added)),
 		Inode: s.stamp.inode, Size: s.stamp.size, ModifiedNs: s.stamp.modifiedNanos, ChangedNs: s.stamp.changedNanos,
 	}
 	if s.changeCount == 0 {
 		record.Epoch = epoch
 	}
-	for _, e := range added {
-		record.Hashes, record.Sizes = append(record.Hashes, e.hash[:]...), append(record.Sizes, e.size)
-	}
+	record.Hashes, record.Sizes = encodeExtents(s.extents[firstIndex:])
 	return appendRecord(nil, record)
 }
 
@@ -89,7 +101,7 @@ func (s *Segment) applyRecord(record *pb.CacheSegmentRecord, epoch uint64) error
 func (w *Workspace) flushIndex() {
 	for _, segment := range w.listSegments() {
 		segment.mutex.Lock()
-		if segment.dirty && segment.published {
+		if segment.dirty && segment.published && !segment.IsIncomplete() {
 			w.indexLog.append(segment.encodeRecord(segment.loggedCount, w.cache.epoch))
 			segment.loggedCount, segment.dirty = len(segment.extents), false
 		}
@@ -101,7 +113,7 @@ func (w *Workspace) encodeIndex() []byte {
 	var data []byte
 	for _, segment := range w.listSegments() {
 		segment.mutex.Lock()
-		if segment.published {
+		if segment.published && !segment.IsIncomplete() {
 			data = append(data, segment.encodeRecord(0, w.cache.epoch)...)
 		}
 		segment.mutex.Unlock()
@@ -156,9 +168,13 @@ func (w *Workspace) loadSegments() error {
 			continue
 		}
 		if w.segments = append(w.segments, segment); segment.tail {
-			w.tail = segment
+			w.tail.segment = segment
 		}
 	}
+	for _, segment := range w.slot.inherited {
+		segment.plan.workspace, w.segments = w, append(w.segments, segment)
+	}
+	w.slot.inherited = nil
 	w.index = buildIndex(w.segments)
 	return nil
 }

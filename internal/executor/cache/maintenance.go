@@ -11,17 +11,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
 var (
-	usedBytes       = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_bytes", Help: "Bytes in the cache directory."})
-	limitBytes      = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_limit_bytes", Help: "The limit of snapws_cache_bytes."})
-	workspaceCount  = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_workspaces", Help: "Workspaces in the cache."})
-	evictedBytes    = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_evicted_bytes_total", Help: "Bytes of evicted workspaces."})
-	copiedBytes     = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_copied_bytes_total", Help: "Bytes copied out of sparse or damaged segments."})
-	verifiedBytes   = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_verified_bytes_total", Help: "Bytes of segments that were hashed again."})
-	damagedSegments = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_damaged_segments_total", Help: "Segments that were found changed or deleted."})
+	usedBytes      = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_bytes", Help: "Bytes in the cache directory."})
+	limitBytes     = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_limit_bytes", Help: "The limit of snapws_cache_bytes."})
+	workspaceCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_cache_workspaces", Help: "Workspaces in the cache."})
+	evictedBytes   = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_cache_evicted_bytes_total", Help: "Bytes of evicted workspaces."})
+	copiedBytes    = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_cache_copied_bytes_total", Help: "Bytes copied out of sparse or damaged segments.",
+	})
+	verifiedBytes = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_cache_verified_bytes_total", Help: "Bytes of segments that were hashed again.",
+	})
+	damagedSegments = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_cache_damaged_segments_total", Help: "Segments that were found changed or deleted.",
+	})
 )
 
 const (
@@ -44,7 +50,7 @@ const (
 func (c *Cache) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { c.pages.run(ctx, c.config.Directory, func() bool { return c.reserved.Load() > 0 }) })
+	group.Go(func() { c.pages.run(ctx, c.config.Directory, func() bool { return c.writerCount.Load() > 0 }) })
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for wasIdle := false; ; {
@@ -112,7 +118,7 @@ func (c *Cache) maintainSlot(s *slot, now time.Time, memoryBudget *int64) error 
 func (w *Workspace) estimateMemory() int64 {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	return bytesPerWorkspace + int64(w.trees[w.latest].Len()*bytesPerEntry+len(w.index)*bytesPerChunk) + w.changeWeight.Load()*bytesPerChange
+	return bytesPerWorkspace + int64(w.trees[w.getRecentKey()].Len()*bytesPerEntry+len(w.index)*bytesPerChunk) + w.changeWeight.Load()*bytesPerChange
 }
 
 func (w *Workspace) maintain(now time.Time) error {
@@ -140,7 +146,7 @@ func (w *Workspace) maintain(now time.Time) error {
 		err = errors.Join(err, w.indexLog.rewrite(w.encodeIndex))
 	}
 	w.mutex.RLock()
-	pruneWeight := max(minPruneWeight, w.trees[w.latest].Len()/8)
+	pruneWeight := max(minPruneWeight, w.trees[w.getRecentKey()].Len()/8)
 	w.mutex.RUnlock()
 	if _, stale := w.manifestLog.getStatus(); stale || w.changeWeight.Load() > int64(pruneWeight) {
 		err = errors.Join(err, w.manifestLog.rewrite(w.pruneManifests))

@@ -6,102 +6,109 @@ import (
 	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
-	manifestPageLength = 2048
-	// typicalEntryBytes sizes the buffer of a large record in advance.
-	typicalEntryBytes = 128
+	// typicalEntryBytes sizes the buffer of a whole manifest in advance.
+	typicalEntryBytes = 56
 	// minPruneWeight is how many changes a workspace accumulates before its old trees are dropped.
 	minPruneWeight = 2048
 )
 
 // treeChange is one step of the manifest log.
 type treeChange struct {
-	generation, parentGeneration manifest.Generation
-	tree, parent                 manifest.Tree
+	key, parentKey TreeKey
+	tree, parent   manifest.Tree
 }
 
 // encode appends the step's records to data, and returns the number of changed entries.
-func (c treeChange) encode(data []byte) ([]byte, int) {
-	encodePage := func(entries []manifest.Entry, digest []byte) []byte {
-		record := &pb.CacheManifestRecord{Generation: uint64(c.generation), ParentGeneration: uint64(c.parentGeneration), Digest: digest}
-		for _, entry := range entries {
-			record.Entries = append(record.Entries, entry.ToProto())
-		}
-		return appendRecord(nil, record)
+func (c treeChange) encode(data []byte) (_ []byte, changeCount int) {
+	var packer manifest.Packer
+	appendPage := func(digest []byte) {
+		data = appendRecord(data, &pb.CacheManifestRecord{
+			Generation: uint64(c.key.Generation), ForkId: c.key.encodeForkID(),
+			ParentGeneration: uint64(c.parentKey.Generation), ParentForkId: c.parentKey.encodeForkID(), PackedEntries: packer.Flush(), Digest: digest,
+		})
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	var pages []*[]byte
-	var entries []manifest.Entry
+	data = slices.Grow(data, max(0, c.tree.Len()-c.parent.Len())*typicalEntryBytes)
 	for _, entry := range manifest.Diff(c.parent, c.tree) {
-		if len(entries) == manifestPageLength {
-			page, pageEntries := new([]byte), entries
-			group.Go(func() error { *page = encodePage(pageEntries, nil); return nil })
-			pages, entries = append(pages, page), make([]manifest.Entry, 0, manifestPageLength)
+		if changeCount++; packer.Add(entry) {
+			appendPage(nil)
 		}
-		entries = append(entries, entry)
 	}
-	_ = group.Wait() // No function fails.
-	data = slices.Grow(data, len(pages)*manifestPageLength*typicalEntryBytes)
-	for _, page := range pages {
-		data = append(data, *page...)
-	}
-	digest := c.tree.Digest()
-	return append(data, encodePage(entries, digest[:])...), len(pages)*manifestPageLength + len(entries)
+	digest := c.tree.PlainDigest()
+	appendPage(digest[:])
+	return data, changeCount
 }
 
-// GetTree returns the cached manifest of a generation. The caller checks its digest.
-func (w *Workspace) GetTree(generation manifest.Generation) (manifest.Tree, bool) {
+// GetTree returns a cached manifest. The caller checks its digest.
+func (w *Workspace) GetTree(key TreeKey) (manifest.Tree, bool) {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	tree, found := w.trees[generation]
+	tree, found := w.trees[key]
 	return tree, found
 }
 
-// GetNearestTree returns the cached manifest that is closest to generation, or generation 0 if there is none.
-func (w *Workspace) GetNearestTree(generation manifest.Generation) (manifest.Generation, manifest.Tree) {
-	w.mutex.RLock()
-	defer w.mutex.RUnlock()
-	nearest := w.findNearest(generation)
-	return nearest, w.trees[nearest]
+// GetKeyedTree is GetTree for a tree that maintains the keyed sum of digestKey, which may be nil.
+// A manifest from the log has none, so its first use hashes its entries, once for all callers.
+func (w *Workspace) GetKeyedTree(key TreeKey, digestKey *manifest.DigestKey) (manifest.Tree, bool) {
+	if tree, found := w.GetTree(key); !found || tree.HasKey(digestKey) {
+		return tree.WithKey(digestKey), found
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	tree, found := w.trees[key]
+	if tree = tree.WithKey(digestKey); found {
+		w.trees[key] = tree
+	}
+	return tree, found
 }
 
-func (w *Workspace) findNearest(generation manifest.Generation) manifest.Generation {
-	nearest := w.latest
-	if generation >= nearest {
-		return nearest
+// GetNearestKey returns the cached generation that is closest to key in its own workspace,
+// or else the newest of the member that was used last, or generation 0 if nothing is cached.
+func (w *Workspace) GetNearestKey(key TreeKey) TreeKey {
+	w.mutex.RLock()
+	defer w.mutex.RUnlock()
+	return w.findNearest(key)
+}
+
+func (w *Workspace) findNearest(key TreeKey) TreeKey {
+	if m := w.findMember(key.ForkID); m != nil && key.Generation >= m.latest.Generation {
+		return m.latest
 	}
+	getDistance := func(other TreeKey) manifest.Generation {
+		return max(other.Generation, key.Generation) - min(other.Generation, key.Generation)
+	}
+	nearest, isOwn := w.getRecentKey(), false
 	for candidate := range w.trees {
-		if max(candidate, generation)-min(candidate, generation) < max(nearest, generation)-min(nearest, generation) {
-			nearest = candidate
+		if candidate.ForkID == key.ForkID && (!isOwn || getDistance(candidate) < getDistance(nearest)) {
+			nearest, isOwn = candidate, true
 		}
 	}
 	return nearest
 }
 
 // PutTree caches a manifest that the caller has checked against its digest.
-func (w *Workspace) PutTree(generation manifest.Generation, tree manifest.Tree) {
+func (w *Workspace) PutTree(key TreeKey, tree manifest.Tree) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.putTree(generation, tree)
+	w.putTree(key, tree)
 }
 
-func (w *Workspace) putTree(generation manifest.Generation, tree manifest.Tree) {
-	if known, found := w.trees[generation]; found && known.Digest() == tree.Digest() {
+func (w *Workspace) putTree(key TreeKey, tree manifest.Tree) {
+	defer w.touchMember(key)
+	if known, found := w.trees[key]; found && known.Digest() == tree.Digest() {
 		return
 	}
-	parent := w.findNearest(generation)
+	parent := w.findNearest(key)
 	w.unloggedMutex.Lock()
 	defer w.unloggedMutex.Unlock()
-	w.unlogged = append(w.unlogged, treeChange{generation: generation, tree: tree, parentGeneration: parent, parent: w.trees[parent]})
-	w.trees[generation], w.latest = tree, max(w.latest, generation)
+	w.unlogged = append(w.unlogged, treeChange{key: key, tree: tree, parentKey: parent, parent: w.trees[parent]})
+	w.trees[key] = tree
 }
 
 // FlushManifests writes the manifests that PutTree added. It does not sync them.
@@ -115,7 +122,7 @@ func (w *Workspace) FlushManifests() {
 	for _, change := range changes {
 		data, changeCount := change.encode(nil)
 		w.manifestLog.append(data)
-		if change.parentGeneration != 0 {
+		if change.parentKey.Generation != 0 {
 			w.changeWeight.Add(int64(changeCount) + 1)
 		}
 	}
@@ -133,19 +140,22 @@ func (w *Workspace) pruneManifests() []byte {
 
 	var data []byte
 	var change treeChange
-	for _, generation := range slices.Sorted(maps.Keys(kept)) {
-		change = treeChange{generation: generation, tree: kept[generation], parentGeneration: change.generation, parent: change.tree}
+	for _, key := range slices.SortedFunc(maps.Keys(kept), compareKeys) {
+		change = treeChange{key: key, tree: kept[key], parentKey: change.key, parent: change.tree}
 		data, _ = change.encode(data)
 	}
 	return data
 }
 
-// getLiveTrees returns the newest manifest and those of pins. The caller holds the mutex.
-func (w *Workspace) getLiveTrees() map[manifest.Generation]manifest.Tree {
-	live := make(map[manifest.Generation]manifest.Tree)
-	for generation, tree := range w.trees {
-		if generation == w.latest || w.pinCounts[generation] > 0 {
-			live[generation] = tree
+// getLiveTrees returns the newest manifest of each member and those of pins. The caller holds the mutex.
+func (w *Workspace) getLiveTrees() map[TreeKey]manifest.Tree {
+	live := make(map[TreeKey]manifest.Tree)
+	for _, m := range w.members {
+		live[m.latest] = w.trees[m.latest]
+	}
+	for key := range w.pinCounts {
+		if tree, found := w.trees[key]; found {
+			live[key] = tree
 		}
 	}
 	return live
@@ -153,8 +163,8 @@ func (w *Workspace) getLiveTrees() map[manifest.Generation]manifest.Tree {
 
 // manifestPage is a decoded record of the manifest log.
 type manifestPage struct {
-	generation, parentGeneration manifest.Generation
-	changes                      []manifest.Entry
+	key, parentKey TreeKey
+	changes        []manifest.Entry
 	// digest is empty unless this is a manifest's last page.
 	digest []byte
 	err    error
@@ -163,8 +173,12 @@ type manifestPage struct {
 func decodeManifestPage(payload []byte) manifestPage {
 	var record pb.CacheManifestRecord
 	page := manifestPage{err: proto.Unmarshal(payload, &record)}
-	page.generation, page.parentGeneration = manifest.Generation(record.GetGeneration()), manifest.Generation(record.GetParentGeneration())
-	page.changes, page.digest = make([]manifest.Entry, len(record.GetEntries())), record.GetDigest()
+	page.key, page.parentKey = decodeKey(record.GetForkId(), record.GetGeneration()), decodeKey(record.GetParentForkId(), record.GetParentGeneration())
+	if page.digest = record.GetDigest(); record.GetPackedEntries() != nil && page.err == nil {
+		page.changes, page.err = manifest.Unpack(record.GetPackedEntries())
+		return page
+	}
+	page.changes = make([]manifest.Entry, len(record.GetEntries()))
 	for index := 0; index < len(page.changes) && page.err == nil; index++ {
 		page.changes[index], page.err = manifest.FromProto(record.GetEntries()[index])
 	}
@@ -192,13 +206,14 @@ func (w *Workspace) loadManifests() {
 			continue
 		}
 		if isFirstPage {
-			tree = w.trees[page.parentGeneration]
+			tree = w.trees[page.parentKey]
 		}
 		tree, isFirstPage = tree.Apply(page.changes), len(page.digest) > 0
-		if digest := tree.Digest(); page.generation != 0 && bytes.Equal(digest[:], page.digest) {
-			w.trees[page.generation], w.latest = tree, max(w.latest, page.generation)
+		if digest := tree.PlainDigest(); page.key.Generation != 0 && bytes.Equal(digest[:], page.digest) {
+			w.trees[page.key] = tree
+			w.touchMember(page.key)
 		}
-		if page.parentGeneration != 0 {
+		if page.parentKey.Generation != 0 {
 			w.changeWeight.Add(int64(len(page.changes)) + 1)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -26,7 +26,7 @@ var (
 type Pin struct {
 	holder      id.Mount
 	workspaceID id.Workspace
-	generation  manifest.Generation
+	key         TreeKey
 	tree        manifest.Tree
 	workspace   *Workspace
 	releaseOnce sync.Once
@@ -42,19 +42,19 @@ type Pin struct {
 }
 
 // Pin pins a manifest that the caller has checked. holder is zero for a pin that ends with the process.
-func (w *Workspace) Pin(holder id.Mount, generation manifest.Generation, tree manifest.Tree) *Pin {
+func (w *Workspace) Pin(holder id.Mount, key TreeKey, tree manifest.Tree) *Pin {
 	w.Retain()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.putTree(generation, tree)
-	w.pinCounts[generation]++
-	return &Pin{holder: holder, workspaceID: w.ID(), generation: generation, tree: tree, workspace: w}
+	w.putTree(key, tree)
+	w.pinCounts[key]++
+	return &Pin{holder: holder, workspaceID: w.ID(), key: key, tree: tree, workspace: w}
 }
 
 // adopt binds a pin of an earlier process to its workspace, which is being loaded.
 func (p *Pin) adopt(w *Workspace) {
 	p.workspace = w
-	w.pinCounts[p.generation]++
+	w.pinCounts[p.key]++
 	for _, segment := range w.listSegments() {
 		if position := slices.IndexFunc(p.lost, func(lost *pb.CacheSegmentReference) bool { return bytes.Equal(lost.GetId(), segment.id.Bytes()) }); position >= 0 {
 			p.lost, p.inherited = slices.Delete(p.lost, position, position+1), append(p.inherited, segment)
@@ -65,19 +65,51 @@ func (p *Pin) adopt(w *Workspace) {
 	}
 }
 
-// Attach holds the current segments, if they have all chunks of the tree, and reports whether it did.
+// Attach holds the current complete segments, if they have all chunks of the tree, and reports whether it did.
 func (p *Pin) Attach() bool {
 	w := p.workspace
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.markComplete(p.generation, p.tree) {
+	if !w.markComplete(p.key, p.tree) {
 		return false
 	}
-	p.index, p.segments = w.index, w.segments
+	p.holdSegments(slices.DeleteFunc(slices.Clone(w.segments), (*Segment).IsIncomplete))
+	return true
+}
+
+// AttachPlanned holds all current segments, if every chunk of the tree has a position in them, and reports whether it did.
+func (p *Pin) AttachPlanned() bool {
+	w := p.workspace
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for range w.findChunks(w.planned, p.tree, isUnplanned) {
+		return false
+	}
+	w.planned = p.tree
+	p.holdSegments(w.segments)
+	return true
+}
+
+// holdSegments replaces what an earlier call held. The caller holds the workspace's mutex.
+func (p *Pin) holdSegments(segments []*Segment) {
 	for _, segment := range p.segments {
+		segment.pinCount--
+	}
+	p.index, p.segments = p.workspace.index, segments
+	for _, segment := range segments {
 		segment.pinCount++
 	}
-	return true
+}
+
+// ListAttached returns the attached segments, which the caller must not modify.
+func (p *Pin) ListAttached() []*Segment { return p.segments }
+
+// FindSegment returns the attached segment that has a path, or nil.
+func (p *Pin) FindSegment(path string) *Segment {
+	if index := slices.IndexFunc(p.segments, func(segment *Segment) bool { return segment.path == path }); index >= 0 {
+		return p.segments[index]
+	}
+	return nil
 }
 
 // Persist publishes the pin's segments and records it under its holder, in place of
@@ -110,7 +142,7 @@ func (p *Pin) Persist(isRecovery bool) error {
 }
 
 func (p *Pin) toProto() *pb.CacheHolder {
-	record := &pb.CacheHolder{Id: p.holder.Bytes(), WorkspaceId: p.workspaceID.Bytes(), Generation: uint64(p.generation)}
+	record := &pb.CacheHolder{Id: p.holder.Bytes(), WorkspaceId: p.workspaceID.Bytes(), ForkId: p.key.encodeForkID(), Generation: uint64(p.key.Generation)}
 	for _, segment := range p.listSegments() {
 		record.Segments = append(record.Segments, segment.reference)
 	}
@@ -147,11 +179,14 @@ func (p *Pin) MarkRemounted() {
 	w.removeUnpinned()
 }
 
-// WorkspaceID returns the pinned workspace.
+// WorkspaceID returns the root of the pinned workspace, under which its forks share files and layers.
 func (p *Pin) WorkspaceID() id.Workspace { return p.workspaceID }
 
 // Generation returns the pinned generation.
-func (p *Pin) Generation() manifest.Generation { return p.generation }
+func (p *Pin) Generation() manifest.Generation { return p.key.Generation }
+
+// Key returns the pinned generation with its fork.
+func (p *Pin) Key() TreeKey { return p.key }
 
 // Tree returns the pinned manifest.
 func (p *Pin) Tree() manifest.Tree { return p.tree }
@@ -187,12 +222,12 @@ func (p *Pin) LocateChunkFile(hash chunk.Hash) (segmentPath string, offset int64
 
 // HasSegmentFile reports whether a segment is attached, and so was intact when the pin was made.
 func (p *Pin) HasSegmentFile(path string) bool {
-	return slices.ContainsFunc(p.segments, func(segment *Segment) bool { return segment.path == path })
+	return p.FindSegment(path) != nil
 }
 
 // ReadCachedChunk returns a verified chunk from the attached or the current segments, or ErrMissing.
 func (p *Pin) ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
-	if entry, found := p.findChunk(hash); found {
+	if entry, found := p.findChunk(hash); found && entry.isPresent {
 		if data, err := entry.segment.read(extent{hash: hash, block: entry.block, size: entry.size}, buffer); err == nil {
 			return data, nil
 		}
@@ -230,8 +265,8 @@ func (p *Pin) Release() {
 		for _, segment := range slices.Concat(p.segments, p.inherited) {
 			segment.pinCount--
 		}
-		if w.pinCounts[p.generation]--; w.pinCounts[p.generation] == 0 {
-			delete(w.pinCounts, p.generation)
+		if w.pinCounts[p.key]--; w.pinCounts[p.key] == 0 {
+			delete(w.pinCounts, p.key)
 		}
 		w.mutex.Unlock()
 		w.removeUnpinned()

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const (
@@ -62,10 +62,10 @@ func (w *Workspace) listLiveChunks() map[chunk.Hash]struct{} {
 // frees keeps the amortized cost at one more write per fetched byte.
 func (w *Workspace) compact(now time.Time) {
 	w.mutex.Lock()
-	usage, tree := w.slot.usage.Load(), w.trees[w.latest]
+	usage, tree := w.slot.usage.Load(), w.trees[w.getRecentKey()]
 	w.compactedUsage = min(w.compactedUsage, usage)
 	// Without the padding, a first download of small files would look like dead chunks, and the search would stall it.
-	due := w.latest != 0 && usage > max(w.compactedUsage, EstimateSize(tree))*5/4+minDeadBytes
+	due := len(w.members) > 0 && usage > max(w.compactedUsage, EstimateSize(tree))*5/4+minDeadBytes
 	w.mutex.Unlock()
 	if !due {
 		return
@@ -74,7 +74,7 @@ func (w *Workspace) compact(now time.Time) {
 	w.replaceSparse(false, func(segment *Segment, liveBytes int64) bool {
 		sparse, recent := liveBytes*2 <= segment.size, now.Sub(segment.appendTime) < compactionGrace
 		skippedRecent = skippedRecent || sparse && recent
-		return sparse && !recent
+		return sparse && !recent && !segment.IsIncomplete()
 	})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -86,6 +86,7 @@ func (w *Workspace) compact(now time.Time) {
 // Reclaim frees the dead chunks of segments that no mount uses, for a mount that does not
 // fit otherwise. It drops live chunks that it has no room to copy. It reports whether it freed any.
 func (w *Workspace) Reclaim() bool {
+	w.removeIdleMembers()
 	return w.replaceSparse(true, func(segment *Segment, liveBytes int64) bool {
 		return segment.pinCount == 0 && liveBytes < segment.size
 	})
@@ -133,7 +134,7 @@ func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) b
 		}
 	}
 	if w.cache.tryReserve(byteCount) {
-		writer := w.newReservedWriter(byteCount, new(laneSet))
+		writer := w.newReservedWriter(byteCount, new(appendTarget))
 		if err := copyChunks(writer, segments, keep); err != nil {
 			slog.Warn("cannot copy cached chunks, which will be fetched again", "workspace", w.ID(), "error", err)
 		}
@@ -148,12 +149,8 @@ func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) b
 	}
 	w.retired = append(w.retired, segments...)
 	w.segments = slices.DeleteFunc(slices.Clone(w.segments), func(segment *Segment) bool { return slices.Contains(segments, segment) })
-	w.index = buildIndex(w.segments)
-	tree, generation := w.complete, w.completeGeneration
-	w.complete, w.completeGeneration = manifest.Tree{}, 0
-	if generation != 0 && !w.markComplete(generation, tree) {
-		w.cache.setSummary(w.slot, generation, false)
-	}
+	w.index, w.indexVersion = buildIndex(w.segments), w.indexVersion+1
+	w.recheckMembers()
 	w.mutex.Unlock()
 
 	for _, segment := range segments {
@@ -206,7 +203,7 @@ func (w *Workspace) removeUnpinned() {
 	for _, segment := range unpinned {
 		w.cache.notifyRetired(segment.path) // A pin may have built a layer over it since its retirement.
 		_ = os.Remove(segment.path)         // A leftover is deleted when the workspace is next loaded.
-		_ = segment.file.Close()
+		segment.close()
 		w.slot.addUsage(-segment.getSize())
 	}
 }

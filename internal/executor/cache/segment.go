@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -15,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -33,7 +34,7 @@ const (
 )
 
 // SegmentID names a segment. It is never reused.
-type SegmentID = id.ID[Segment]
+type SegmentID = id.Segment
 
 type segmentState = pb.CacheSegmentState
 
@@ -51,9 +52,11 @@ type extent struct {
 
 func (e extent) getOffset() int64 { return int64(e.block) * BlockSize }
 
+func (e extent) getRef() chunk.Ref { return chunk.Ref{Hash: e.hash, Size: int(e.size)} }
+
 func alignSize(size int) int64 { return (int64(size) + BlockSize - 1) &^ (BlockSize - 1) }
 
-// Segment is an append-only file of uncompressed chunks, each padded to BlockSize.
+// Segment is a file of uncompressed chunks, each padded to BlockSize. It is append-only, or planned (see planned.go).
 // Written bytes never change, so the kernel can serve mounts from it.
 //
 // A change by anyone else shows in the file's stamp, and makes the segment suspect until
@@ -68,6 +71,10 @@ type Segment struct {
 	reference *pb.CacheSegmentReference
 	// tail marks a segment that collects small fetches.
 	tail bool
+	// plan is nil for a segment that this process appends to or found complete.
+	plan *plan
+	// missingCount counts the planned chunks that are not written yet.
+	missingCount atomic.Int64
 
 	// verifyMutex makes concurrent checks share one verification.
 	verifyMutex sync.Mutex
@@ -121,11 +128,18 @@ func (s *Segment) getDescriptorPath() string {
 	return "/proc/self/fd/" + strconv.Itoa(int(s.file.Fd()))
 }
 
-// publish gives the file its name.
+// publish gives the file its name, unless it has holes.
 func (s *Segment) publish() error {
+	if s.IsIncomplete() {
+		return nil
+	}
+	return s.link()
+}
+
+func (s *Segment) link() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.published || s.state != stateCurrent {
+	if s.published || s.state != stateCurrent && s.plan == nil {
 		return nil
 	}
 	if err := os.MkdirAll(filepath.Dir(s.path), directoryMode); err != nil {
@@ -154,7 +168,7 @@ func (s *Segment) takeStamp() stamp {
 
 // detectChange compares the stamp. The caller holds the mutex.
 func (s *Segment) detectChange() {
-	if s.published && makeStamp(s.file.Stat()) != s.stamp {
+	if s.published && !s.IsIncomplete() && makeStamp(s.file.Stat()) != s.stamp {
 		s.changeCount++
 		s.stamp, s.dirty = makeStamp(s.file.Stat()), true
 	}
@@ -170,8 +184,7 @@ func (s *Segment) append(chunks []chunk.Content, sizeLimit int64) ([]extent, err
 	var size int64
 	buffers := make([][]byte, 0, 2*len(chunks))
 	for _, content := range chunks {
-		alignedSize := alignSize(len(content.Data))
-		buffers, size = append(buffers, content.Data, zeroBlock[:alignedSize-int64(len(content.Data))]), size+alignedSize
+		buffers, size = appendPadded(buffers, content.Data), size+alignSize(len(content.Data))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -181,18 +194,15 @@ func (s *Segment) append(chunks []chunk.Content, sizeLimit int64) ([]extent, err
 	if s.sealed || truncated || s.size > 0 && s.size+size > sizeLimit {
 		return nil, errSegmentClosed
 	}
-	written, err := unix.Pwritev(int(s.file.Fd()), buffers, s.size)
+	err := s.writeBuffers(buffers, s.size, size)
 	if s.appendTime = time.Now(); s.published {
 		s.stamp = s.takeStamp()
 		if s.scrubTime.IsZero() {
 			s.scrubTime = s.appendTime.Add(scrubDelay)
 		}
 	}
-	if err == nil && int64(written) < size {
-		err = unix.ENOSPC // The only cause of a short write to a regular file.
-	}
 	if err != nil {
-		return nil, &os.PathError{Op: "write", Path: s.path, Err: err}
+		return nil, err
 	}
 	for _, content := range chunks {
 		s.extents = append(s.extents, extent{hash: content.Hash, block: uint32(s.size / BlockSize), size: uint32(len(content.Data))})
@@ -200,6 +210,27 @@ func (s *Segment) append(chunks []chunk.Content, sizeLimit int64) ([]extent, err
 	}
 	s.dirty = true
 	return s.extents[len(s.extents)-len(chunks):], nil
+}
+
+func appendPadded(buffers [][]byte, data []byte) [][]byte {
+	return append(buffers, data, zeroBlock[:alignSize(len(data))-int64(len(data))])
+}
+
+// writeBuffers keeps the descriptor from being closed and reused during the write.
+func (s *Segment) writeBuffers(buffers [][]byte, offset, length int64) error {
+	var written int
+	var writeErr error
+	connection, err := s.file.SyscallConn()
+	if err == nil {
+		err = connection.Control(func(descriptor uintptr) { written, writeErr = unix.Pwritev(int(descriptor), buffers, offset) })
+	}
+	if err = cmp.Or(err, writeErr); err == nil && int64(written) < length {
+		err = unix.ENOSPC // The only cause of a short write to a regular file.
+	}
+	if err != nil {
+		return &os.PathError{Op: "write", Path: s.path, Err: err}
+	}
+	return nil
 }
 
 // read returns a verified chunk. A failure makes the segment suspect.
@@ -218,9 +249,13 @@ func (s *Segment) read(e extent, buffer []byte) ([]byte, error) {
 	return data, nil
 }
 
+// getExtents returns the chunks that are written.
 func (s *Segment) getExtents() []extent {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.IsIncomplete() {
+		return s.selectExtents(true)
+	}
 	return s.extents
 }
 
@@ -244,7 +279,7 @@ func (s *Segment) seal(state segmentState) {
 func (s *Segment) isLinked() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.published || makeStamp(os.Lstat(s.path)).inode == s.stamp.inode
+	return !s.published || s.IsIncomplete() || makeStamp(os.Lstat(s.path)).inode == s.stamp.inode
 }
 
 // check reports whether the open file is intact. It costs one fstat unless the file changed.
@@ -311,7 +346,7 @@ func (s *Segment) verify() bool {
 
 var bufferPool = sync.Pool{New: func() any { return new([chunk.MaxSize]byte) }}
 
-// verifyExtents checks consecutive extents that span at most chunk.MaxSize with one read.
+// verifyExtents checks ascending extents that span at most chunk.MaxSize with one read.
 func verifyExtents(file io.ReaderAt, extents []extent) error {
 	buffer := bufferPool.Get().(*[chunk.MaxSize]byte)
 	defer bufferPool.Put(buffer)

@@ -9,8 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -49,7 +48,7 @@ func (c *Cache) loadState() error {
 		case *pb.CacheStateRecord_Summary:
 			workspaceID, _ := id.FromBytes[id.Workspace](value.Summary.GetWorkspaceId())
 			if s := c.slots[workspaceID]; s != nil {
-				s.generation, s.complete = manifest.Generation(value.Summary.GetGeneration()), value.Summary.GetComplete()
+				s.decodeSummaries(value.Summary)
 				s.usedTime = time.Unix(0, value.Summary.GetUsedNs())
 			}
 		}
@@ -70,7 +69,7 @@ func (c *Cache) loadState() error {
 }
 
 func (c *Cache) inheritHolder(record *pb.CacheHolder) {
-	pin := &Pin{generation: manifest.Generation(record.GetGeneration())}
+	pin := &Pin{key: decodeKey(record.GetForkId(), record.GetGeneration())}
 	pin.holder, _ = id.FromBytes[id.Mount](record.GetId())
 	pin.workspaceID, _ = id.FromBytes[id.Workspace](record.GetWorkspaceId())
 	if pin.holder.IsZero() || pin.workspaceID.IsZero() {
@@ -91,8 +90,7 @@ func appendHolder(data []byte, record *pb.CacheHolder) []byte {
 }
 
 func appendSummary(data []byte, s *slot) []byte {
-	summary := &pb.CacheSummary{WorkspaceId: s.id.Bytes(), Generation: uint64(s.generation), Complete: s.complete, UsedNs: s.usedTime.UnixNano()}
-	return appendRecord(data, &pb.CacheStateRecord{Record: &pb.CacheStateRecord_Summary{Summary: summary}})
+	return appendRecord(data, &pb.CacheStateRecord{Record: &pb.CacheStateRecord_Summary{Summary: s.encodeSummaries()}})
 }
 
 func (c *Cache) encodeState() []byte {

@@ -9,18 +9,18 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // ErrMissing reports a chunk that the cache has no intact copy of.
 var ErrMissing = errors.New("chunk is not cached")
 
-// Workspace is the loaded part of the cache that belongs to one workspace. It is
+// Workspace is the loaded part of the cache that belongs to one root workspace and its forks (see forks.go). It is
 // neither evicted nor unloaded between Cache.Acquire and Release.
 //
-// Lock order: rewriteMutex, flushMutex, tailMutex, mutex, a segment's mutex, a log's mutex.
+// Lock order: rewriteMutex, planMutex, a plan's writeMutex, flushMutex, the tail's mutex, mutex, a segment's mutex, a log's mutex.
 type Workspace struct {
 	cache                 *Cache
 	slot                  *slot
@@ -37,21 +37,23 @@ type Workspace struct {
 	// changeWeight counts the entries that old manifests keep alive.
 	changeWeight atomic.Int64
 
-	tailMutex sync.Mutex
-	tail      *Segment
+	// planMutex keeps two plans from having the same chunk.
+	planMutex sync.Mutex
+	tail      appendTarget
 
-	mutex         sync.RWMutex
-	segments      []*Segment // The current segments. Pins share the slice, so it is never modified in place.
-	retired       []*Segment // Kept for the pins that use them.
-	index         index
-	downloadLanes *laneSet
-	// complete is a tree whose chunks are all in index, which makes ListMissing incremental.
-	complete           manifest.Tree
-	completeGeneration manifest.Generation
-	watchers           map[chunk.Hash][]*Watcher
-	trees              map[manifest.Generation]manifest.Tree
-	latest             manifest.Generation
-	pinCounts          map[manifest.Generation]int
+	mutex    sync.RWMutex
+	segments []*Segment // The current segments. Pins share the slice, so it is never modified in place.
+	retired  []*Segment // Kept for the pins that use them.
+	index    index
+	// indexVersion changes when index may lose chunks.
+	indexVersion uint64
+	// All chunks of planned are in index, and those of complete in complete segments. That makes the searches for others incremental.
+	planned, complete manifest.Tree
+	completeKey       TreeKey
+	watchers          map[chunk.Hash][]*Watcher
+	trees             map[TreeKey]manifest.Tree
+	members           []*member // The one that was used last is last.
+	pinCounts         map[TreeKey]int
 	// compactedUsage is the disk usage after the last search for dead chunks.
 	compactedUsage int64
 }
@@ -59,7 +61,7 @@ type Workspace struct {
 func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {
 	w := &Workspace{
 		cache: c, slot: s, directory: c.getDirectory(s.id), watchers: make(map[chunk.Hash][]*Watcher),
-		trees: make(map[manifest.Generation]manifest.Tree), pinCounts: make(map[manifest.Generation]int),
+		trees: make(map[TreeKey]manifest.Tree), pinCounts: make(map[TreeKey]int),
 	}
 	w.indexLog = recordLog{path: filepath.Join(w.directory, "index"), addUsage: s.addUsage}
 	w.manifestLog = recordLog{path: filepath.Join(w.directory, "manifests"), addUsage: s.addUsage}
@@ -75,9 +77,7 @@ func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {
 		holder.adopt(w)
 	}
 	w.removeUnpinned()
-	if w.latest != 0 {
-		w.MarkComplete(w.latest)
-	}
+	w.summarizeMembers()
 	return w, nil
 }
 
@@ -120,7 +120,9 @@ func (w *Workspace) flush() error {
 func (w *Workspace) closeFiles() {
 	for _, segment := range w.listSegments() {
 		segment.seal(stateCurrent)
-		_ = segment.file.Close()
+		if segment.close(); segment.IsIncomplete() {
+			w.slot.addUsage(-segment.size)
+		}
 	}
 }
 
@@ -128,34 +130,104 @@ func (w *Workspace) closeFiles() {
 func (w *Workspace) HasChunk(hash chunk.Hash) bool {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	_, found := w.index[hash]
-	return found
+	return w.index[hash].isPresent
 }
 
 // ListMissing returns the distinct chunks of tree that are not cached, in path order.
 // Its cost is the difference between tree and the last complete one.
 func (w *Workspace) ListMissing(tree manifest.Tree) []chunk.Ref {
-	w.mutex.RLock()
-	defer w.mutex.RUnlock()
-	expectedCount := 0
-	if len(w.index) == 0 {
-		expectedCount = tree.Len()
-	}
-	missing, listed := slices.Grow([]chunk.Ref(nil), expectedCount), make(map[chunk.Hash]struct{}, expectedCount)
-	for ref := range w.findMissing(tree) {
-		if _, repeated := listed[ref.Hash]; !repeated {
-			listed[ref.Hash], missing = struct{}{}, append(missing, ref)
-		}
-	}
-	return missing
+	return w.listChunks(&w.complete, tree, func(entry indexEntry) bool { return !entry.isPresent })
 }
 
-// findMissing iterates over the chunks of tree that are not cached. The caller holds the mutex.
-func (w *Workspace) findMissing(tree manifest.Tree) iter.Seq[chunk.Ref] {
+// PlanTree is PlanChunks for the chunks of tree, and also returns the size of those that had no position.
+// Its cost is the difference from the last planned tree.
+func (w *Workspace) PlanTree(tree manifest.Tree) (unplanned []chunk.Ref, byteCount int64, err error) {
+	w.mutex.RLock()
+	indexVersion := w.indexVersion
+	w.mutex.RUnlock()
+	refs := w.listChunks(&w.planned, tree, isUnplanned)
+	for _, ref := range refs {
+		byteCount += int64(ref.Size)
+	}
+	if unplanned, err = w.PlanChunks(refs); err == nil && len(unplanned) == 0 {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.indexVersion == indexVersion { // AttachPlanned need not look up each chunk again.
+			w.planned = tree
+		}
+	}
+	return unplanned, byteCount, err
+}
+
+// ListAwaited returns the chunks that the current incomplete segments lack.
+func (w *Workspace) ListAwaited() (refs []chunk.Ref) {
+	for _, segment := range w.listCurrentSegments() {
+		for _, e := range segment.listMissingExtents() {
+			refs = append(refs, e.getRef())
+		}
+	}
+	return refs
+}
+
+// SummarizeAwaited returns the total size and the smallest of the chunks that ListAwaited would return.
+func (w *Workspace) SummarizeAwaited() (byteCount int64, smallest chunk.Ref) {
+	for _, segment := range w.listCurrentSegments() {
+		if !segment.IsIncomplete() {
+			continue
+		}
+		segment.mutex.Lock()
+		for index, isPresent := range segment.plan.isPresent {
+			if e := &segment.extents[index]; !isPresent {
+				if byteCount += int64(e.size); smallest.Size == 0 || int(e.size) < smallest.Size {
+					smallest = e.getRef()
+				}
+			}
+		}
+		segment.mutex.Unlock()
+	}
+	return byteCount, smallest
+}
+
+func isUnplanned(entry indexEntry) bool { return entry.segment == nil }
+
+func (w *Workspace) listChunks(known *manifest.Tree, tree manifest.Tree, isSelected func(indexEntry) bool) []chunk.Ref {
+	w.mutex.RLock()
+	from := *known
+	w.mutex.RUnlock()
+	var refs []chunk.Ref
+	if from.Len() == 0 { // Most chunks are a whole file, or have the maximum size.
+		refs = make([]chunk.Ref, 0, tree.Len()+int(tree.TotalBytes()/chunk.MaxSize))
+	}
+	for _, entry := range manifest.Diff(from, tree) {
+		for position := range entry.Chunks {
+			refs = append(refs, entry.GetChunk(position))
+		}
+	}
+	return removeDuplicates(w.appendSelected(refs[:0], refs, isSelected))
+}
+
+// appendSelected appends those of refs whose index entries isSelected accepts. It holds the mutex only
+// briefly, because a writer that waited for a long search would block every other reader meanwhile.
+func (w *Workspace) appendSelected(selected, refs []chunk.Ref, isSelected func(indexEntry) bool) []chunk.Ref {
+	const lookupsPerLock = 256
+	for batch := range slices.Chunk(refs, lookupsPerLock) {
+		w.mutex.RLock()
+		for _, ref := range batch {
+			if isSelected(w.index[ref.Hash]) {
+				selected = append(selected, ref)
+			}
+		}
+		w.mutex.RUnlock()
+	}
+	return selected
+}
+
+// findChunks iterates over the selected chunks of the entries in which tree differs from known. The caller holds the mutex.
+func (w *Workspace) findChunks(known, tree manifest.Tree, isSelected func(indexEntry) bool) iter.Seq[chunk.Ref] {
 	return func(yield func(chunk.Ref) bool) {
-		for _, entry := range manifest.Diff(w.complete, tree) {
+		for _, entry := range manifest.Diff(known, tree) {
 			for position, hash := range entry.Chunks { // AllChunks would allocate for each entry here.
-				if _, cached := w.index[hash]; !cached && !yield(entry.GetChunk(position)) {
+				if isSelected(w.index[hash]) && !yield(entry.GetChunk(position)) {
 					return
 				}
 			}
@@ -163,28 +235,33 @@ func (w *Workspace) findMissing(tree manifest.Tree) iter.Seq[chunk.Ref] {
 	}
 }
 
-// GetCompleteGeneration returns the newest generation that was found complete, or 0.
-func (w *Workspace) GetCompleteGeneration() manifest.Generation {
+// GetCompleteKey returns the last manifest that was found complete, unless its workspace had a newer one. It is zero if there is none.
+func (w *Workspace) GetCompleteKey() TreeKey {
 	w.mutex.RLock()
 	defer w.mutex.RUnlock()
-	return w.completeGeneration
+	return w.completeKey
 }
 
-// MarkComplete reports whether all chunks of a cached generation are present, and records it.
-func (w *Workspace) MarkComplete(generation manifest.Generation) bool {
+// GetCompleteGeneration returns the root generation of GetCompleteKey.
+func (w *Workspace) GetCompleteGeneration() manifest.Generation {
+	return w.GetCompleteKey().GetRootGeneration()
+}
+
+// MarkComplete reports whether all chunks of a cached manifest are in complete segments, and records it.
+func (w *Workspace) MarkComplete(key TreeKey) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	tree, found := w.trees[generation]
-	return found && w.markComplete(generation, tree)
+	tree, found := w.trees[key]
+	return found && w.markComplete(key, tree)
 }
 
-func (w *Workspace) markComplete(generation manifest.Generation, tree manifest.Tree) bool {
-	for range w.findMissing(tree) {
+func (w *Workspace) markComplete(key TreeKey, tree manifest.Tree) bool {
+	for range w.findChunks(w.complete, tree, func(entry indexEntry) bool { return !entry.isPresent || entry.segment.IsIncomplete() }) {
 		return false
 	}
-	if generation >= w.completeGeneration {
-		w.complete, w.completeGeneration = tree, generation
-		w.cache.setSummary(w.slot, generation, true)
+	if m := w.findMember(key.ForkID); m != nil && key.Generation >= m.completeGeneration {
+		w.planned, w.complete, w.completeKey, m.completeGeneration = tree, tree, key, key.Generation
+		w.cache.setSummary(w.slot, key, true)
 	}
 	return true
 }
@@ -193,9 +270,9 @@ func (w *Workspace) markComplete(generation manifest.Generation, tree manifest.T
 func (w *Workspace) ReadChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
 	for range 2 { // The second attempt finds a chunk that has just moved to another segment.
 		w.mutex.RLock()
-		entry, found := w.index[hash]
+		entry := w.index[hash]
 		w.mutex.RUnlock()
-		if !found {
+		if !entry.isPresent {
 			break
 		}
 		if data, err := entry.segment.read(extent{hash: hash, block: entry.block, size: entry.size}, buffer); err == nil {
@@ -220,7 +297,7 @@ func (w *Workspace) Watch(hashes []chunk.Hash, notify func()) *Watcher {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, hash := range hashes {
-		if _, found := w.index[hash]; !found {
+		if !w.index[hash].isPresent {
 			watcher.missing, w.watchers[hash] = append(watcher.missing, hash), append(w.watchers[hash], watcher)
 		}
 	}
@@ -255,7 +332,10 @@ func (w *Workspace) addToIndex(segment *Segment, extents []extent) bool {
 		return false
 	}
 	for _, e := range extents {
-		w.index.add(segment, e)
+		// An appended chunk may have been planned meanwhile. It counts once it is at that position.
+		if w.index.add(segment, e, true); !w.index[e.hash].isPresent {
+			continue
+		}
 		for _, watcher := range w.watchers[e.hash] {
 			if watcher.missingCount--; watcher.missingCount == 0 {
 				watcher.notify()

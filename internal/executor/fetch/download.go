@@ -1,57 +1,40 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/executor/peer"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
-const (
-	// Storage is read by concurrent readers, in batches sized to take about batchDuration each.
-	// More bytes in flight would only delay the first ones, which peers and lazy reads wait for.
-	minReaderCount    = 4
-	maxReaderCount    = 8
-	bytesPerReader    = 16 << 20
-	batchDuration     = 200 * time.Millisecond
-	minBatchBytes     = 2 << 20
-	maxBatchBytes     = 16 << 20
-	minScatteredBytes = 64 << 20
-
-	progressInterval = 100 * time.Millisecond
-)
+const progressInterval = 100 * time.Millisecond
 
 // errRepeat ends a download whose waiters should start another.
 var errRepeat = errors.New("the download must be repeated")
 
 // download fetches a set of chunks once, for any number of waiters. It ends when it has no waiter left.
 type download struct {
-	workspace  *workspace
-	generation manifest.Generation
-	minIndex   uint64
-	refs       []chunk.Ref // In path order.
+	workspace *workspace
+	key       cache.TreeKey
+	origin    origin
+	refs      []chunk.Ref // In path order.
 	// getPositions maps the hashes to their indexes in refs.
-	getPositions func() map[chunk.Hash]int
+	getPositions func() map[chunk.Hash]int32
 	// cold is set if the workspace had no complete generation.
 	cold bool
-	// isEarly is set if the download began before its manifest was complete.
-	isEarly bool
-	// isShared is set if the download is worth a tracker request.
-	isShared   bool
+	// isOnDemand is set if runs may read before the download ends.
+	isOnDemand bool
 	totalBytes int64
 	doneBytes  atomic.Int64
 	writer     *cache.Writer
@@ -63,10 +46,11 @@ type download struct {
 	done        chan struct{}
 	err         error
 
+	// awaitingCount is the number of waiters that a run waits for.
+	awaitingCount atomic.Int32
+
 	mutex sync.Mutex
-	// requested marks the refs that were requested from storage, or found cached when their turn came.
-	requested []bool
-	readAhead readAhead
+	schedule
 }
 
 func (w *workspace) listDownloads() []*download {
@@ -75,20 +59,21 @@ func (w *workspace) listDownloads() []*download {
 	return slices.Clone(w.downloads)
 }
 
-// joinDownloads returns the downloads that the view waits for, and starts one for the chunks that none has.
-func (o *operation) joinDownloads(view *View) ([]*download, error) {
+// joinDownloads returns the downloads that the view waits for, and starts one for the listed chunks that none has.
+// isWhole says that they are all which the view lacks.
+func (o *operation) joinDownloads(view *View, isWhole bool, listRefs func() []chunk.Ref) ([]*download, error) {
 	o.startMutex.Lock()
 	defer o.startMutex.Unlock()
 	var joined []*download
 	var started *download
 	// Listing what is missing from a cold cache costs O(workspace), and O(difference) once that download ends.
 	running := o.listDownloads()
-	if index := slices.IndexFunc(running, func(d *download) bool { return d.cold }); index >= 0 {
+	if index := slices.IndexFunc(running, func(d *download) bool { return d.cold }); index >= 0 && isWhole {
 		joined = running[index : index+1]
 	} else {
 		var err error
-		if joined, started, err = o.planDownloads(view.Tree(), running); apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
-			joined, started, err = o.planDownloads(view.Tree(), running)
+		if joined, started, err = o.planDownloads(listRefs(), running); apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
+			joined, started, err = o.planDownloads(listRefs(), running)
 		}
 		if err != nil {
 			return nil, err
@@ -100,13 +85,11 @@ func (o *operation) joinDownloads(view *View) ([]*download, error) {
 	}
 	o.mutex.Unlock()
 	if started != nil {
-		started.cold, joined = o.GetCompleteGeneration() == 0, append(joined, started)
+		started.cold, joined = isWhole && o.GetCompleteGeneration() == 0, append(joined, started)
 		started.start()
 	}
 	for _, d := range joined {
-		if !slices.Contains(o.earlyDownloads, d) {
-			view.awaitedBytes.Add(d.totalBytes)
-		}
+		view.awaitedBytes.Add(d.totalBytes)
 	}
 	return joined, nil
 }
@@ -121,9 +104,9 @@ func (d *download) start() {
 	w.fetcher.startTask(d.run)
 }
 
-// planDownloads returns the running downloads that have chunks of tree, and a new one for the rest, or nil.
-func (o *operation) planDownloads(tree manifest.Tree, running []*download) (joined []*download, started *download, err error) {
-	refs := o.ListMissing(tree)
+// planDownloads returns the running downloads that have some of refs, and a new one for the rest, or nil.
+func (o *operation) planDownloads(refs []chunk.Ref, running []*download) (joined []*download, started *download, err error) {
+	refs = slices.Clone(refs)
 	for _, d := range running {
 		count := len(refs)
 		if refs = slices.DeleteFunc(refs, func(ref chunk.Ref) bool { _, found := d.getPositions()[ref.Hash]; return found }); len(refs) < count {
@@ -134,22 +117,22 @@ func (o *operation) planDownloads(tree manifest.Tree, running []*download) (join
 		return joined, nil, nil
 	}
 	d := &download{
-		workspace: o.workspace, generation: o.request.Generation, minIndex: o.request.MinIndex, refs: refs, totalBytes: peer.SumSizes(refs),
-		done: make(chan struct{}), requested: make([]bool, len(refs)),
+		workspace: o.workspace, key: o.request.getKey(), origin: origin{o.request.WorkspaceID, o.request.MinIndex},
+		refs: refs, totalBytes: peer.SumSizes(refs), done: make(chan struct{}),
 	}
 	if d.writer, err = o.NewWriter(refs); err != nil {
 		return nil, nil, err
 	}
+	d.isOnDemand = o.request.OnDemand && d.totalBytes >= cache.MinPlannedBytes/2
+	d.planBatches()
 	d.ctx, d.cancel = context.WithCancel(o.fetcher.ctx)
-	d.getPositions = sync.OnceValue(func() map[chunk.Hash]int {
-		positions := make(map[chunk.Hash]int, len(refs))
+	d.getPositions = sync.OnceValue(func() map[chunk.Hash]int32 {
+		positions := make(map[chunk.Hash]int32, len(refs))
 		for position, ref := range refs {
-			positions[ref.Hash] = position
+			positions[ref.Hash] = int32(position)
 		}
 		return positions
 	})
-	// After a shared manifest the tracker request has been made already.
-	d.isShared = o.shared != nil || d.totalBytes >= peer.MinSharedBytes
 	return joined, d, nil
 }
 
@@ -164,9 +147,16 @@ func leaveDownloads(downloads []*download) {
 	}
 }
 
-// waitForDownloads waits for downloads that the caller has joined, and leaves them.
-func waitForDownloads(ctx context.Context, generation manifest.Generation, downloads []*download) error {
+// waitForDownloads waits for downloads that the caller has joined, and leaves them. isAwaited is false if no run waits for the caller.
+func waitForDownloads(ctx context.Context, key cache.TreeKey, downloads []*download, isAwaited bool) error {
 	defer leaveDownloads(downloads)
+	for _, d := range downloads {
+		if isAwaited {
+			d.awaitingCount.Add(1)
+			defer d.awaitingCount.Add(-1)
+			d.wake()
+		}
+	}
 	tracker := progress.From(ctx)
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
@@ -185,8 +175,8 @@ func waitForDownloads(ctx context.Context, generation manifest.Generation, downl
 			reported = doneBytes
 		}
 		// Storage may have collected another waiter's generation and still have this one.
-		if d.err != nil && !errors.Is(d.err, errRepeat) && (d.generation == generation || !apierror.HasCode(d.err, apierror.NotFound)) {
-			return fmt.Errorf("fetch the chunks of generation %d: %w", d.generation, d.err)
+		if d.err != nil && !errors.Is(d.err, errRepeat) && (d.key == key || !apierror.HasCode(d.err, apierror.NotFound)) {
+			return fmt.Errorf("fetch the chunks of generation %d: %w", d.key.Generation, d.err)
 		}
 	}
 	return nil
@@ -195,27 +185,32 @@ func waitForDownloads(ctx context.Context, generation manifest.Generation, downl
 func (d *download) run() {
 	w, f := d.workspace, d.workspace.fetcher
 	defer w.release()
-	if d.isShared {
-		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.generation, d.totalBytes))
+	if d.isOnDemand {
+		d.mutex.Lock()
+		d.startLocating()
+		d.mutex.Unlock()
+		f.startTask(func() { f.config.Packs.WarmConnections(f.ctx) })
+		d.tasks.Go(func() { d.getPositions() })
+	}
+	if d.totalBytes >= peer.MinSharedBytes {
+		d.shared.Store(f.network.StartDownload(d.ctx, w.Workspace, d.key.GetRootGeneration()))
 	}
 	shared := d.shared.Load()
-	if !d.isEarly {
-		shared.MarkManifestResolved()
+	peers := shared.ListSources(d.ctx)
+	d.mutex.Lock()
+	if d.addPeers(peers); d.isOnDemand && !f.config.DisableReadHints {
+		d.applyHints(shared.GetReadHints())
 	}
-	err := shared.ReadChunks(d.ctx, d.refs, d.deliver)
-	if err == nil {
-		err = d.readFromStorage()
-	}
+	d.startTime = time.Now()
+	d.mutex.Unlock()
+	err := d.runSchedule()
 	abandoned := d.ctx.Err() != nil && f.ctx.Err() == nil
-	if err != nil {
-		d.cancel()
-	}
-	d.finishReadAhead()
 	d.cancel()
+	d.tasks.Wait()
 	d.writer.Close()
 	switch {
 	case err == nil:
-		w.MarkComplete(d.generation)
+		w.MarkComplete(d.key)
 	case abandoned: // A waiter may have joined just after the last one left.
 		err = errRepeat
 	case errors.Is(err, syscall.ENOSPC) && f.cache.Evict(d.totalBytes-d.doneBytes.Load()):
@@ -229,81 +224,21 @@ func (d *download) run() {
 	close(d.done)
 }
 
-func (d *download) deliver(chunks []chunk.Content) error {
-	byteCount := 0
+func (d *download) countBytes(chunks []chunk.Content) {
 	for _, content := range chunks {
-		byteCount += len(content.Data)
-	}
-	d.doneBytes.Add(int64(byteCount))
-	d.shared.Load().AddBytes(byteCount)
-	return d.writer.Put(chunks...)
-}
-
-// takeBatch marks as requested about byteCount bytes of the missing refs from position
-// on, and returns them with the position after them. The caller holds the mutex.
-//
-// Small chunks are compressed together, and two batches that cut such a frame both read all of
-// it. A maximal chunk has its own frame, so a large batch grows up to twofold to end with one.
-func (d *download) takeBatch(position int, byteCount int64) ([]chunk.Ref, int) {
-	var batch []chunk.Ref
-	maxBytes := byteCount
-	if byteCount >= minBatchBytes {
-		maxBytes *= 2
-	}
-	for taken, done := int64(0), false; position < len(d.refs) && !done; position++ {
-		ref, wasRequested := d.refs[position], d.requested[position]
-		if d.requested[position] = true; !wasRequested && !d.workspace.HasChunk(ref.Hash) {
-			batch, taken = append(batch, ref), taken+int64(ref.Size)
-			done = taken >= maxBytes || taken >= byteCount && ref.Size == chunk.MaxSize
-		}
-	}
-	return batch, position
-}
-
-// readBatch repeats a batch that storage refused or did not serve for as long as other batches arrive.
-func (d *download) readBatch(ctx context.Context, batch []chunk.Ref) error {
-	for {
-		doneBytes := d.doneBytes.Load()
-		err := d.workspace.fetcher.config.Packs.ReadFrames(ctx, d.workspace.ID(), d.minIndex, batch, d.deliver)
-		isTransient := apierror.HasCode(err, apierror.Busy) || apierror.HasCode(err, apierror.Unavailable)
-		if !isTransient || ctx.Err() != nil || d.doneBytes.Load() == doneBytes {
-			return err
-		}
-		batch = slices.DeleteFunc(slices.Clone(batch), func(ref chunk.Ref) bool { return d.workspace.HasChunk(ref.Hash) })
+		d.doneBytes.Add(int64(len(content.Data)))
 	}
 }
 
-// readFromStorage runs each reader once around the list. In a large download they
-// start at random positions: in path order, all readers of all zones would queue at the one node
-// that holds the current shard.
-func (d *download) readFromStorage() error {
-	group, ctx := errgroup.WithContext(d.ctx)
-	for range min(max(d.totalBytes/bytesPerReader, minReaderCount), maxReaderCount) {
-		start := 0
-		if d.totalBytes >= minScatteredBytes {
-			start = rand.IntN(len(d.refs))
-		}
-		group.Go(func() error {
-			batchBytes := int64(minBatchBytes)
-			for _, position := range []int{start, 0} {
-				for position < len(d.refs) && ctx.Err() == nil {
-					var batch []chunk.Ref
-					d.mutex.Lock()
-					batch, position = d.takeBatch(position, batchBytes)
-					d.mutex.Unlock()
-					if len(batch) == 0 {
-						break
-					}
-					startTime := time.Now()
-					if err := d.readBatch(ctx, batch); err != nil {
-						return err
-					}
-					growth := min(batchDuration.Seconds()/time.Since(startTime).Seconds(), 4)
-					batchBytes = min(max(int64(float64(peer.SumSizes(batch))*growth), minBatchBytes), maxBatchBytes)
-				}
-			}
-			return ctx.Err()
-		})
+// deliver records its own error, which must not count against a source.
+func (d *download) deliver(chunks []chunk.Content) error {
+	err := d.writer.Put(chunks...)
+	if err == nil {
+		d.countBytes(chunks)
+		return nil
 	}
-	return group.Wait()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.failure = cmp.Or(d.failure, err)
+	return err
 }

@@ -6,28 +6,38 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/device"
 	"github.com/quillfern/snapws/internal/executor/peer"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // Storage reads manifests. *storageclient.Client implements it.
 type Storage interface {
 	VisitManifest(ctx context.Context, request *pb.ReadManifestRequest, visit func(*pb.ManifestPage)) error
+	ReadTree(ctx context.Context, request storageclient.TreeRequest) (tree manifest.Tree, receivedBytes int64, err error)
 	GetMembership() *pb.Membership
 }
 
 // ChunkReader delivers verified chunks from storage. *packclient.Client implements it.
 type ChunkReader interface {
 	ReadFrames(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver packclient.DeliverFrameFunc) error
+	LocateChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64,
+		refs []chunk.Ref, deliver packclient.DeliverFrameFunc) ([]packclient.Location, error)
+	ReadLocated(ctx context.Context, refs []chunk.Ref, locations []packclient.Location, firstHolder uint64, deliver packclient.DeliverFrameFunc) error
+	WarmConnections(ctx context.Context)
 }
 
 // Config configures a Fetcher.
@@ -43,25 +53,38 @@ type Config struct {
 	// It is off (0) because a capped relay slows every executor after it; set it where runs
 	// need guaranteed upload bandwidth. See journal/peer-sharing.md.
 	UploadRateLimit int64
-	// PreferPeers reads from a peer in the zone even while storage is idle, which saves cross-zone
-	// traffic. It is off because a peer must compress what it sends, which makes a cold mount slower;
-	// set it where cross-zone bytes cost more than that. See journal/peer-sharing.md.
+	// PreferPeers keeps a download that a run waits for in the zone, where peers or a replica have its chunks. It saves cross-zone traffic,
+	// and is off because fewer sources are slower; set it where cross-zone bytes cost more than that. See journal/fetch-scheduler.md.
 	PreferPeers bool
+	// DisableReadHints neither reports nor uses which chunks runs wait for. It saves their requests, and is off because
+	// runs of a workspace tend to read the same files; set it where they do not. See journal/fetch-scheduler.md.
+	DisableReadHints bool
 	// PeerTimeout is peer.Config.Timeout.
 	PeerTimeout time.Duration
-	Storage     Storage
-	Packs       ChunkReader
+	// peerStallTimeout is peer.Config.StallTimeout. Tests shorten it alone, because a short PeerTimeout also requires a minimum throughput.
+	peerStallTimeout time.Duration
+	Storage          Storage
+	Packs            ChunkReader
+	// Devices shows incomplete segments to the kernel, and Inherited is what it had kept. Without it, no on-demand view can be mounted.
+	Devices   *device.Client
+	Inherited []device.Inherited
 }
 
 // Fetcher is safe for concurrent use.
 type Fetcher struct {
-	config  Config
-	cache   *cache.Cache
-	network *peer.Network
+	config    Config
+	cache     *cache.Cache
+	network   *peer.Network
+	scheduler scheduler
 	// ctx bounds the background tasks, which outlive the calls that start them.
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	// completions is a set of *completion. segmentOwners maps each segment that has a virtual file to its workspace's ID.
+	completions, segmentOwners sync.Map
+	// rootIDs maps the forks that were used last to their roots.
+	rootIDs    *lru.Cache[id.Workspace, id.Workspace]
+	inheritors []*workspace
 
 	mutex      sync.Mutex
 	workspaces map[id.Workspace]*workspace
@@ -79,6 +102,10 @@ type workspace struct {
 	// startMutex serializes the start of downloads, so that no two have the same chunk.
 	startMutex sync.Mutex
 
+	// minIndex is a log index at which every view's generation was pinned, or 0.
+	minIndex atomic.Uint64
+	usage    usageCounters
+
 	mutex     sync.Mutex
 	downloads []*download
 }
@@ -88,17 +115,30 @@ func Open(config Config) (*Fetcher, error) {
 	if config.PeerTimeout != 0 && config.PeerTimeout < time.Second {
 		return nil, apierror.New(apierror.InvalidArgument, "peer timeout %v must be at least 1s, which is two heartbeats", config.PeerTimeout)
 	}
-	opened, err := cache.Open(cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit})
+	f := &Fetcher{config: config, workspaces: make(map[id.Workspace]*workspace), recovering: make(map[id.Mount]bool)}
+	f.rootIDs, _ = lru.New[id.Workspace, id.Workspace](maxKnownForks) // The size is positive.
+	cacheConfig := cache.Config{Directory: config.Directory, SizeLimit: config.SizeLimit}
+	if config.Devices != nil {
+		cacheConfig.Observer = segmentObserver{config.Devices, f}
+	}
+	opened, err := cache.Open(cacheConfig)
 	if err != nil {
 		return nil, err
 	}
-	f := &Fetcher{config: config, cache: opened, workspaces: make(map[id.Workspace]*workspace), recovering: make(map[id.Mount]bool)}
+	f.cache = opened
+	if err := f.inheritSegments(); err != nil {
+		return nil, err
+	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	if config.Identity != nil {
 		f.network = peer.NewNetwork(peer.Config{
 			Identity: config.Identity, Address: config.AdvertiseAddress, UploadRateLimit: config.UploadRateLimit, Timeout: config.PeerTimeout,
-			PreferPeers: config.PreferPeers, Cache: opened, Cluster: config.Storage,
+			StallTimeout: config.peerStallTimeout,
+			WaitForQuiet: f.scheduler.waitForQuiet, Cache: opened, Cluster: config.Storage,
 		})
+	}
+	if config.Devices != nil {
+		config.Devices.Start(f.handleMiss)
 	}
 	return f, nil
 }
@@ -121,6 +161,9 @@ func (f *Fetcher) Close() error {
 	f.cancel()
 	f.mutex.Unlock()
 	f.tasks.Wait()
+	if f.config.Devices != nil {
+		f.config.Devices.Close()
+	}
 	return f.cache.Close()
 }
 
@@ -140,17 +183,23 @@ func (f *Fetcher) startTask(task func()) {
 // Handler serves peers. It needs an Identity.
 func (f *Fetcher) Handler() http.Handler { return f.network.Handler() }
 
-// Locate lists the executors that hold a workspace, best first.
-func (f *Fetcher) Locate(ctx context.Context, workspaceID id.Workspace) ([]*pb.ExecutorLocation, error) {
+// Locate lists the executors that hold a workspace, best first. rootID is as in Request.
+func (f *Fetcher) Locate(ctx context.Context, workspaceID, rootID id.Workspace) ([]*pb.ExecutorLocation, error) {
 	if f.network == nil {
 		return nil, apierror.New(apierror.Unavailable, "this executor has no connection to the trackers")
 	}
-	return f.network.Locate(ctx, workspaceID)
+	if rootID.IsZero() {
+		return f.network.Locate(ctx, workspaceID)
+	}
+	return f.locateFork(ctx, workspaceID, rootID)
 }
 
 // OnSegmentRetired sets the function that is told when no new view can have a segment. It
 // may be told more than once, and must not wait for a call into the Fetcher or a View.
 func (f *Fetcher) OnSegmentRetired(notify func(segmentPath string)) { f.cache.OnSegmentRetired(notify) }
+
+// SetAllocationGuard is cache.Cache.SetAllocationGuard.
+func (f *Fetcher) SetAllocationGuard(guard cache.AllocationGuard) { f.cache.SetAllocationGuard(guard) }
 
 func (f *Fetcher) acquire(workspaceID id.Workspace) (*workspace, error) {
 	cached, err := f.cache.Acquire(workspaceID)
@@ -186,22 +235,25 @@ func (w *workspace) release() {
 
 // GetCachedGeneration returns the newest generation whose manifest is cached, or 0.
 func (f *Fetcher) GetCachedGeneration(workspaceID id.Workspace) manifest.Generation {
-	if !f.cache.HasWorkspace(workspaceID) {
+	request := f.newKnownRequest(workspaceID)
+	if !f.cache.HasWorkspace(request.getCacheID()) {
 		return 0
 	}
-	w, err := f.cache.Acquire(workspaceID)
+	w, err := f.cache.Acquire(request.getCacheID())
 	if err != nil {
 		return 0 // OpenView reports the error.
 	}
 	defer w.Release()
-	generation, _ := w.GetNearestTree(^manifest.Generation(0))
-	return generation
+	if nearest := w.GetNearestKey(request.getKey()); nearest.ForkID == request.getKey().ForkID {
+		return nearest.Generation
+	}
+	return 0
 }
 
 // AddChunk caches a chunk that this executor commits, so that its next mount need not
 // fetch it. It verifies data. A failure only loses that gain.
 func (f *Fetcher) AddChunk(workspaceID id.Workspace, hash chunk.Hash, data []byte) error {
-	w, err := f.cache.Acquire(workspaceID)
+	w, err := f.cache.Acquire(f.newKnownRequest(workspaceID).getCacheID())
 	if err != nil {
 		return err
 	}

@@ -1,25 +1,32 @@
 package fetch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/executor/peer"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // maxInlineBytes bounds the chunks that come with a difference, which saves a round trip.
 const maxInlineBytes = 256 << 10
+
+// maxInlineEntries is the size from which packed parts save more than that round trip.
+const maxInlineEntries = 4096
 
 // inlineBatchBytes bounds the decoded inline chunks that wait for one write.
 const inlineBatchBytes = 1 << 20
@@ -27,13 +34,12 @@ const inlineBatchBytes = 1 << 20
 var (
 	errDigestMismatch = errors.New("the manifest does not match its digest")
 
-	storageChunkBytes    = packclient.FetchBytes.WithLabelValues("storage")
-	storageManifestBytes = peer.ManifestBytes.WithLabelValues("storage")
+	storageChunkBytes = packclient.FetchBytes.WithLabelValues("storage")
 )
 
 // ReadTree returns a generation's manifest, checked against request.Digest. It fetches no chunks.
 func (f *Fetcher) ReadTree(ctx context.Context, request Request) (manifest.Tree, error) {
-	w, err := f.acquire(request.WorkspaceID)
+	w, err := f.acquireRoot(request)
 	if err != nil {
 		return manifest.Tree{}, err
 	}
@@ -41,33 +47,43 @@ func (f *Fetcher) ReadTree(ctx context.Context, request Request) (manifest.Tree,
 	return (&operation{workspace: w, request: request}).resolveTree(ctx)
 }
 
-// operation is one call's work on a workspace.
-type operation struct {
-	*workspace
-	request Request
-	// needsChunks is false if only the manifest is needed.
-	needsChunks bool
-	// shared is set if the manifest was requested from peers. They then expect the chunks too.
-	shared *peer.Download
-	// earlyDownloads began while the manifest was arriving. The call is one waiter of each.
-	earlyDownloads    []*download
-	earlyAttemptCount int
+func (o *operation) getCachedTree() (manifest.Tree, bool) {
+	tree, found := o.GetKeyedTree(o.request.getKey(), o.request.DigestKey)
+	if found && o.request.checkTree(tree) == nil {
+		return tree, true
+	}
+	// A new fork equals its parent. A run can forge a plain digest, so only a keyed one identifies another workspace's manifest.
+	if key, found := o.FindKey(o.request.Digest); found && o.request.DigestKey != nil && len(o.request.KeyedDigest) > 0 {
+		tree, _ = o.GetKeyedTree(key, o.request.DigestKey)
+		return tree, o.acceptTree(tree) == nil
+	}
+	return tree, false
 }
 
-func (o *operation) getCachedTree() (manifest.Tree, bool) {
-	tree, found := o.GetTree(o.request.Generation)
-	return tree, found && tree.Digest() == o.request.Digest
+func (r *Request) checkTree(tree manifest.Tree) error {
+	if digest := tree.PlainDigest(); digest != r.Digest {
+		return fmt.Errorf("%w: generation %d has %s, expected %s", errDigestMismatch, r.Generation, digest, r.Digest)
+	}
+	if r.DigestKey == nil || len(r.KeyedDigest) == 0 {
+		return nil
+	}
+	if digest := tree.ComputeKeyedDigest(r.DigestKey); !bytes.Equal(digest[:], r.KeyedDigest) {
+		return fmt.Errorf("%w: generation %d has keyed digest %s, expected %x", errDigestMismatch, r.Generation, digest, r.KeyedDigest)
+	}
+	return nil
 }
 
 // resolveTree returns the requested manifest from the cheapest source, and caches it.
 func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
+	progress.From(ctx).Enter(progress.PhaseManifest)
 	request := o.request
-	countPage(request.CatchUp)
+	o.countPage(request.CatchUp)
 	if tree, found := o.getCachedTree(); found {
 		o.storeInlineChunks(request.CatchUp)
 		return tree, nil
 	}
-	if base, found := o.GetTree(request.CatchUpFrom); request.CatchUp != nil && (found || request.CatchUpFrom == 0) {
+	catchUpKey := cache.TreeKey{ForkID: request.getKey().ForkID, Generation: request.CatchUpFrom}
+	if base, found := o.GetKeyedTree(catchUpKey, request.DigestKey); request.CatchUp != nil && (found || request.CatchUpFrom == 0) {
 		if tree, err := o.applyPage(base, request.CatchUp); err == nil && o.acceptTree(tree) == nil {
 			return tree, nil
 		}
@@ -83,77 +99,71 @@ func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
 	if tree, found := o.getCachedTree(); found {
 		return tree, nil
 	}
-	baseGeneration, base := o.GetNearestTree(request.Generation)
-	// Storage sends a catch-up unless the difference is large.
-	isLarge := baseGeneration == 0 || request.CatchUp == nil && baseGeneration == request.CatchUpFrom
-	if isLarge && o.needsChunks {
-		o.shared = o.fetcher.network.StartDownload(ctx, o.Workspace, request.Generation, max(0, request.TotalBytes-base.TotalBytes()))
-		defer o.shared.MarkManifestResolved()
-		baseGeneration, base = o.readFromPeers(ctx, baseGeneration, base)
-		if tree, found := o.getCachedTree(); found {
-			return tree, nil
+	// Storage may have erased the fork that was used last, and still have the root.
+	for _, baseKey := range slices.Compact([]cache.TreeKey{o.GetNearestKey(request.getKey()), o.GetNearestKey(cache.TreeKey{Generation: newestGeneration})}) {
+		base, found := o.GetKeyedTree(baseKey, request.DigestKey)
+		if !found || baseKey == request.getKey() {
+			break
 		}
-	}
-	if baseGeneration != 0 && baseGeneration != request.Generation {
-		tree, err := o.readFromStorage(ctx, baseGeneration, base)
+		tree, err := o.readFromStorage(ctx, baseKey, base)
 		if !errors.Is(err, errDigestMismatch) && !apierror.HasCode(err, apierror.NotFound) {
 			return tree, err
 		}
-		slog.Info("fetching a whole manifest", "workspace", o.ID(), "cached_generation", baseGeneration, "cause", err)
+		slog.Info("cannot update a cached manifest", "workspace", request.WorkspaceID, "cached_generation", baseKey.Generation, "cause", err)
+		if baseKey.ForkID.IsZero() {
+			break
+		}
 	}
-	tree, err := o.readFromStorage(ctx, 0, manifest.Tree{})
+	tree, err := o.readWholeTree(ctx)
 	if errors.Is(err, errDigestMismatch) {
 		err = apierror.New(apierror.Unavailable, "%w", err)
 	}
 	return tree, err
 }
 
-// readFromPeers returns a base that is nearer to the requested generation, if a peer has one.
-// Only the requested generation can be checked, so no other is cached.
-func (o *operation) readFromPeers(ctx context.Context, generation manifest.Generation, tree manifest.Tree) (manifest.Generation, manifest.Tree) {
-	o.shared.ReadManifest(ctx, generation, o.request.Generation, func(sentGeneration manifest.Generation, page *pb.ManifestPage) error {
-		changes, err := parseEntries(page.GetEntries())
-		if err != nil {
-			return err
-		}
-		sent := tree.Apply(changes)
-		// The digest is a sum, which detects accidents but is not hard to forge.
-		if err := sent.ValidateSince(tree); err != nil {
-			return err
-		}
-		if sentGeneration == o.request.Generation {
-			if err := o.acceptTree(sent); err != nil {
-				return err
-			}
-		}
-		generation, tree = sentGeneration, sent
-		return nil
+// readWholeTree reads the manifest in packed parts, unless storage is from before format version 2 or can send all the content with it.
+func (o *operation) readWholeTree(ctx context.Context) (manifest.Tree, error) {
+	request := o.request
+	if request.DigestKey == nil || o.needsChunks && request.TotalBytes <= maxInlineBytes && request.EntryCount <= maxInlineEntries {
+		return o.readFromStorage(ctx, cache.TreeKey{}, manifest.Tree{}.WithKey(request.DigestKey))
+	}
+	if devices := o.fetcher.config.Devices; devices != nil && request.OnDemand && request.TotalBytes >= cache.MinPlannedBytes {
+		o.fetcher.startTask(func() { _, _ = devices.Connect() }) // The server starts meanwhile. The mount's own call reports a failure.
+	}
+	tree, receivedBytes, err := o.fetcher.config.Storage.ReadTree(ctx, storageclient.TreeRequest{
+		WorkspaceID: request.WorkspaceID, Generation: request.Generation, MinIndex: request.MinIndex, EntryCount: request.EntryCount, DigestKey: request.DigestKey,
 	})
-	return generation, tree
+	o.usage.manifestBytes.Add(receivedBytes)
+	if storageManifestBytes.Add(float64(receivedBytes)); err != nil {
+		return manifest.Tree{}, fmt.Errorf("read the manifest of generation %d: %w", request.Generation, err)
+	}
+	return tree, o.acceptTree(tree)
 }
 
-func (o *operation) readFromStorage(ctx context.Context, baseGeneration manifest.Generation, base manifest.Tree) (manifest.Tree, error) {
+func (o *operation) readFromStorage(ctx context.Context, baseKey cache.TreeKey, base manifest.Tree) (manifest.Tree, error) {
 	request := &pb.ReadManifestRequest{
-		MinIndex: o.request.MinIndex, WorkspaceId: o.ID().Bytes(), FromGeneration: uint64(baseGeneration), ToGeneration: uint64(o.request.Generation),
+		MinIndex: o.request.MinIndex, WorkspaceId: o.request.WorkspaceID.Bytes(),
+		FromGeneration: uint64(baseKey.Generation), ToGeneration: uint64(o.request.Generation),
+	}
+	if baseKey.Generation != 0 && baseKey.ForkID != o.request.getKey().ForkID {
+		request.FromWorkspaceId = cmp.Or(baseKey.ForkID, o.ID()).Bytes()
 	}
 	// Storage looks up each chunk to find the inline ones, which only delays a whole manifest that needs packs anyway.
-	if o.needsChunks && (baseGeneration != 0 || o.request.TotalBytes <= maxInlineBytes) {
+	if o.needsChunks && (baseKey.Generation != 0 || o.request.TotalBytes <= maxInlineBytes) {
 		request.MaxInlineBytes = maxInlineBytes
 	}
 	// Each page is applied while storage reads the next. Applying an entry twice changes nothing.
 	var mutex sync.Mutex
-	tree, isDone, startsEarly := base, false, baseGeneration == 0 && o.canStartEarly()
+	tree, isDone := base, false
 	var pageErr error
 	err := o.fetcher.config.Storage.VisitManifest(ctx, request, func(page *pb.ManifestPage) {
-		countPage(page)
+		o.countPage(page)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if isDone || pageErr != nil {
 			return
 		}
-		if tree, pageErr = o.applyPage(tree, page); pageErr == nil && startsEarly {
-			o.startEarlyDownload(tree)
-		}
+		tree, pageErr = o.applyPage(tree, page)
 	})
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -163,13 +173,15 @@ func (o *operation) readFromStorage(ctx context.Context, baseGeneration manifest
 	return tree, o.acceptTree(tree)
 }
 
-func countPage(page *pb.ManifestPage) {
+func (w *workspace) countPage(page *pb.ManifestPage) {
 	inlineBytes := 0
 	for _, inline := range page.GetInlineChunks() {
 		inlineBytes += len(inline.GetData())
 	}
 	storageChunkBytes.Add(float64(inlineBytes))
-	storageManifestBytes.Add(float64(proto.Size(page) - inlineBytes))
+	manifestBytes := proto.Size(page) - inlineBytes
+	storageManifestBytes.Add(float64(manifestBytes))
+	w.usage.manifestBytes.Add(int64(manifestBytes))
 }
 
 func parseEntries(messages []*pb.Entry) (entries []manifest.Entry, err error) {
@@ -195,10 +207,10 @@ func (o *operation) applyPage(base manifest.Tree, page *pb.ManifestPage) (manife
 
 // acceptTree caches the requested manifest, if tree is that.
 func (o *operation) acceptTree(tree manifest.Tree) error {
-	if tree.Digest() != o.request.Digest {
-		return fmt.Errorf("%w: generation %d has %s, expected %s", errDigestMismatch, o.request.Generation, tree.Digest(), o.request.Digest)
+	if err := o.request.checkTree(tree); err != nil {
+		return err
 	}
-	o.PutTree(o.request.Generation, tree)
+	o.PutTree(o.request.getKey(), tree)
 	return nil
 }
 
@@ -212,6 +224,7 @@ func (o *operation) storeInlineChunks(page *pb.ManifestPage) {
 		}
 		if hash, data, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData()); err == nil && len(data) > 0 {
 			chunks, byteCount = append(chunks, chunk.Content{Hash: hash, Data: data}), byteCount+len(data)
+			o.usage.storageBytes.Add(int64(len(data)))
 		}
 		if byteCount >= inlineBatchBytes {
 			_ = putChunks(o.Workspace, chunks...)

@@ -1,104 +1,140 @@
 package fetch
 
 import (
-	"sync"
+	"slices"
+	"time"
 
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/peer"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
-// A read of a missing chunk fetches a window of the chunks that follow it in path order:
-// the rest of its file, then its neighbours. Reading into a window fetches the next one,
-// twice as large, so the network stays ahead of a sequential reader.
+// Only misses are visible here, not which run caused them. Several runs that read scattered files miss as often
+// as one that reads everything, so it is the distance between misses, in path order, that tells them apart.
 const (
-	minWindowBytes = 64 << 10
-	maxWindowBytes = 8 << 20
-	// maxWindowCount bounds the windows in flight. Further reads fetch their own chunk only.
-	maxWindowCount = 64
+	// Misses at most maxStreakGap positions apart form a streak. One of minStreakLength starts read-ahead.
+	maxStreakGap    = 3
+	minStreakLength = 3
+	// A window of read-ahead has minWindow batches, and twice as many each time that a reader passes its end.
+	// Within a file it also moves with the reader, and grows by minWindow for each miss in it.
+	minWindow, maxWindow = 2, 32
+	// A miss passes a window if it is at most maxWindowGap positions after it. Parallel readers are that far apart.
+	maxWindowGap = 8
+	// The download becomes a scan when scanScore batches were read ahead, or after scanMissCount misses in any order.
+	// Windows within one file do not count: a scan relies on relays, and their order does not follow one reader's large file.
+	scanScore, scanMissCount = 6, 1024
+	// A scan ends after patternTimeout without a sequential miss.
+	patternTimeout = 2 * time.Second
+
+	maxStreakCount = 1 << 16
+
+	hintBatchLength = 32
 )
 
-// readAhead is guarded by the download's mutex.
-type readAhead struct {
-	// triggers maps a position to the window that a read of it starts.
-	triggers map[int]window
-	count    int
-	closed   bool
-	group    sync.WaitGroup
+// readPattern describes the recent misses of a download.
+type readPattern struct {
+	// streakLengths has the positions that were missed.
+	streakLengths map[int32]int
+	score         int
+	// missTime is that of the latest miss, and sequentialTime that of the latest sequential one.
+	missTime, sequentialTime time.Time
 }
 
-type window struct {
-	position  int
-	byteCount int64
+// isScanning reports whether runs are reading so much that the whole download is urgent.
+func (p *readPattern) isScanning() bool {
+	isSequential := p.score >= scanScore && time.Since(p.sequentialTime) < patternTimeout
+	missesOften := len(p.streakLengths) >= scanMissCount && time.Since(p.missTime) < patternTimeout
+	return isSequential || missesOften
 }
 
-// prioritize requests a chunk ahead of its turn, and returns the download that will deliver it, or nil.
-func (w *workspace) prioritize(hash chunk.Hash) *download {
-	for _, d := range w.listDownloads() {
-		if position, found := d.getPositions()[hash]; found {
-			d.mutex.Lock()
-			defer d.mutex.Unlock()
-			if d.fireTrigger(position); !d.requested[position] {
-				d.startWindow(window{position: position, byteCount: minWindowBytes})
-			}
-			if d.requested[position] {
-				return d
-			}
-			return nil
-		}
+// recordMiss moves what follows a sequential reader to the front of the queue, and reports whether the miss is one's. The caller holds the mutex.
+func (d *download) recordMiss(positions []int32) (isSequential bool) {
+	if time.Since(d.missTime) > patternTimeout || len(d.streakLengths) > maxStreakCount {
+		d.readPattern = readPattern{streakLengths: make(map[int32]int)}
 	}
-	return nil
+	first, last, length := slices.Min(positions), slices.Max(positions), 1
+	for gap := int32(1); gap <= maxStreakGap; gap++ {
+		length = max(length, d.streakLengths[first-gap]+1, d.streakLengths[last+gap]+1)
+	}
+	d.streakLengths[first], d.streakLengths[last], d.missTime = length, length, time.Now()
+	index := int(d.batchIndexes[first])
+	isAfterClaims := d.hasClaimedPair(first - maxWindowGap)
+	switch {
+	case d.isScanning() && (length > 1 || isAfterClaims || d.hasClaimedPair(last+maxWindowGap-1)):
+		d.prioritizeAround(index)
+	case d.batches[index].window > 0 && d.isWithinFile(first):
+		d.readAhead(first, min(d.batches[index].window+minWindow, maxWindow))
+	case d.batches[index].window > 0:
+	case index > 0 && d.batches[index-1].window > 0 && isAfterClaims:
+		d.readAhead(first, min(2*d.batches[index-1].window, maxWindow))
+	case length >= minStreakLength:
+		d.readAhead(first, minWindow)
+	default:
+		return false
+	}
+	d.sequentialTime, d.isSorted = time.Now(), false
+	d.wake()
+	return true
 }
 
-// continueReadAhead reports a read of a cached chunk.
-func (w *workspace) continueReadAhead(hash chunk.Hash) {
-	for _, d := range w.listDownloads() {
-		d.mutex.Lock()
-		if len(d.readAhead.triggers) > 0 {
-			if position, found := d.getPositions()[hash]; found {
-				d.fireTrigger(position)
-			}
-		}
-		d.mutex.Unlock()
+// hasClaimedPair reports whether the chunks at position and after it were requested.
+func (d *download) hasClaimedPair(position int32) bool {
+	return position >= 0 && int(position)+1 < len(d.claims) && d.claims[position] != unclaimed && d.claims[position+1] != unclaimed
+}
+
+// prioritizeAround orders the batches by their distance from a scan's readers, so each reader's next batch precedes any that is further away.
+// That goes for both directions: a walker with a stack of directories, such as ripgrep's, takes them in reverse order.
+// The distances from earlier misses grow, because their readers have moved on.
+func (d *download) prioritizeAround(index int) {
+	for other, b := range d.batches {
+		b.priority = min(b.priority+1, max(other-index, index-other+1))
 	}
 }
 
-func (d *download) fireTrigger(position int) {
-	if next, found := d.readAhead.triggers[position]; found {
-		delete(d.readAhead.triggers, position)
-		d.startWindow(next)
-	}
+func (d *download) isLastOfFile(position int32) bool { return d.refs[position].Size < chunk.MaxSize }
+
+func (d *download) isWithinFile(position int32) bool {
+	return position > 0 && !d.isLastOfFile(position-1)
 }
 
-func (d *download) startWindow(current window) {
-	r := &d.readAhead
-	if r.closed || r.count == maxWindowCount {
+// readAhead makes window batches urgent, from the one of position on. Within a file it stops at that file's end.
+func (d *download) readAhead(position int32, window int) {
+	isWithinFile := d.isWithinFile(position)
+	if isWithinFile && d.isLastOfFile(position) {
 		return
 	}
-	batch, end := d.takeBatch(current.position, current.byteCount)
-	if len(batch) == 0 {
-		return
+	if !isWithinFile {
+		d.score += window
 	}
-	if r.triggers == nil {
-		r.triggers = make(map[int]window)
+	index := int(d.batchIndexes[position])
+	for distance, b := range d.batches[index:min(index+window, len(d.batches))] {
+		b.priority, b.window = min(b.priority, distance), window
+		if isWithinFile && slices.ContainsFunc(b.positions, func(other int32) bool { return other > position && d.isLastOfFile(other) }) {
+			break
+		}
 	}
-	// The first window's trigger follows the chunk that was asked for, so that a single read fetches no more.
-	trigger := d.getPositions()[batch[0].Hash]
-	if current.byteCount == minWindowBytes {
-		trigger++
-	}
-	r.triggers[trigger] = window{position: end, byteCount: min(2*max(current.byteCount, chunk.MaxSize), maxWindowBytes)}
-	r.count++
-	r.group.Go(func() {
-		_ = d.readBatch(d.ctx, batch) // The reader then asks storage itself, and the next download has the rest.
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		r.count--
-	})
 }
 
-// finishReadAhead waits for the windows in flight, and lets no more start.
-func (d *download) finishReadAhead() {
-	d.mutex.Lock()
-	d.readAhead.closed = true
-	d.mutex.Unlock()
-	d.readAhead.group.Wait()
+// applyHints requests at once the chunks that several earlier runs waited for, and puts the batches
+// of those that one did first among the background work. The caller holds the mutex.
+func (d *download) applyHints(hints *pb.ReadHints) {
+	if len(hints.GetKeys()) == 0 {
+		return
+	}
+	ranks := make(map[uint64]int, len(hints.GetKeys()))
+	for rank, key := range hints.GetKeys() {
+		ranks[key] = rank
+	}
+	var repeated []int32
+	for position, ref := range d.refs {
+		if rank, found := ranks[peer.GetHintKey(ref.Hash)]; found && rank < int(hints.GetRepeatedCount()) {
+			repeated = append(repeated, int32(position))
+		} else if b := d.batches[d.batchIndexes[position]]; found && b.priority > backgroundPriority/4 {
+			b.priority = min(b.priority, backgroundPriority/2) - 1
+		}
+	}
+	for positions := range slices.Chunk(repeated, hintBatchLength) {
+		d.enqueue(&batch{positions: positions, priority: maxWindow, isHinted: true})
+	}
+	d.isSorted = false
 }

@@ -16,12 +16,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/peer"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/tracker"
-	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -35,6 +36,8 @@ type swarm struct {
 	nodeCount int
 	// peerTimeout is too long to expire by accident, unless a test needs it to expire.
 	peerTimeout time.Duration
+	// stallTimeout, if set, replaces peerTimeout for a silent peer.
+	stallTimeout time.Duration
 }
 
 // server can fail, and can alter what it sends.
@@ -118,7 +121,7 @@ func (s *swarm) addExecutor(zone string, config Config) executor {
 	node := s.newServer(identity.Executor, zone)
 	// The tracker fills in the host. Outgoing connections to the trackers come from the loopback address.
 	config.Identity, config.AdvertiseAddress = node.identity, fmt.Sprint("[::]:", node.listener.Addr().(*net.TCPAddr).Port)
-	config.PeerTimeout = s.peerTimeout
+	config.PeerTimeout, config.peerStallTimeout = s.peerTimeout, s.stallTimeout
 	f := openFetcher(s, s.storage, config)
 	s.serve(node, f.Handler())
 	s.runInBackground(f.Run)
@@ -126,7 +129,7 @@ func (s *swarm) addExecutor(zone string, config Config) executor {
 }
 
 func (s *swarm) listHolders(e executor) []*pb.ExecutorLocation {
-	locations, err := e.Locate(s.Context(), s.storage.workspaceID)
+	locations, err := e.Locate(s.Context(), s.storage.workspaceID, id.Workspace{})
 	require.NoError(s, err)
 	return locations
 }
@@ -183,7 +186,6 @@ func TestStorageSendsOneCopyPerZone(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.EqualValues(t, 3*200*15_000, s.storage.sentBytes.Load())
-	require.EqualValues(t, 3*200, s.storage.sentEntryCount.Load())
 }
 
 func TestPeerAtAnotherGenerationServesWhatItHas(t *testing.T) {
@@ -192,7 +194,6 @@ func TestPeerAtAnotherGenerationServesWhatItHas(t *testing.T) {
 	request := s.storage.commit(50, 7, 15_000)
 	require.NoError(t, mountOnce(t.Context(), s.addExecutor("a", Config{}).Fetcher, s.storage, request))
 	require.EqualValues(t, 7*15_000, s.storage.sentBytes.Load())
-	require.EqualValues(t, 7, s.storage.sentEntryCount.Load())
 }
 
 func TestLargeDifferenceIsShared(t *testing.T) {
@@ -207,7 +208,6 @@ func TestLargeDifferenceIsShared(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.EqualValues(t, 500*4000, s.storage.sentBytes.Load())
-	require.EqualValues(t, 500, s.storage.sentEntryCount.Load())
 }
 
 func TestChainSurvivesDeadPeers(t *testing.T) {
@@ -228,18 +228,20 @@ func TestChainSurvivesDeadPeers(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNextExecutorLeavesAStalledPeer(t *testing.T) {
+func TestOnlyTheStalledPeerIsLeft(t *testing.T) {
 	s := newSwarm(t)
-	s.peerTimeout = 8 * time.Second
+	s.stallTimeout = 8 * time.Second
 	executors, group, g := s.startChain(s.storage.commit(0, 32, 200_000), 5)
 	stall := func(ctx context.Context, _ string, data []byte) []byte { <-ctx.Done(); return data }
 	executors[1].filter.Store(&stall)
 	g.markOpened()
 	require.NoError(t, group.Wait())
 	require.EqualValues(t, 32*200_000, s.storage.sentBytes.Load())
-	for _, e := range executors[2:4] {
-		require.Greater(t, e.sentBytes.Load(), int64(32*200_000), "%s lost its receiver", e.identity.Name)
+	var sentBytes int64
+	for _, e := range executors {
+		sentBytes += e.sentBytes.Load()
 	}
+	require.Less(t, sentBytes, int64(len(executors)*32*200_000), "peers sent chunks twice")
 }
 
 func TestOnlySourceGetsANewConnectionAfterAStall(t *testing.T) {
@@ -254,7 +256,7 @@ func TestOnlySourceGetsANewConnectionAfterAStall(t *testing.T) {
 		return data
 	}
 	holder.filter.Store(&stallOnce)
-	s.peerTimeout = 8 * time.Second
+	s.stallTimeout = 8 * time.Second
 	require.NoError(t, mountOnce(t.Context(), s.addExecutor("a", Config{}).Fetcher, s.storage, request))
 	require.True(t, hasStalled.Load())
 	require.Zero(t, s.storage.sentBytes.Load())
@@ -273,14 +275,13 @@ func TestBadHolderCostsTimeOnly(t *testing.T) {
 		}
 	}
 	for name, test := range map[string]struct {
-		config Config
-		spoil  func(executor)
+		config      Config
+		injectFault func(executor)
 	}{
-		"wrong chunks":   {spoil: flipLargeWrites("Chunks")},
-		"wrong manifest": {spoil: flipLargeWrites("Manifest")},
-		"dead":           {spoil: func(holder executor) { holder.dead.Store(true) }},
-		"slow":           {config: Config{UploadRateLimit: 120_000}, spoil: func(executor) {}},
-		"damaged cache": {spoil: func(holder executor) {
+		"wrong chunks": {injectFault: flipLargeWrites("Chunks")},
+		"dead":         {injectFault: func(holder executor) { holder.dead.Store(true) }},
+		"slow":         {config: Config{UploadRateLimit: 120_000}, injectFault: func(executor) {}},
+		"damaged cache": {injectFault: func(holder executor) {
 			paths, _ := filepath.Glob(filepath.Join(holder.config.Directory, "*", "*.segment"))
 			for _, path := range paths {
 				require.NoError(t, os.Truncate(path, 10_000))
@@ -290,7 +291,7 @@ func TestBadHolderCostsTimeOnly(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newSwarm(t)
 			request := s.storage.commit(0, 100, 100_000)
-			test.spoil(s.addHolder(request, test.config))
+			test.injectFault(s.addHolder(request, test.config))
 			s.peerTimeout = peer.DefaultTimeout
 			require.NoError(t, mountOnce(t.Context(), s.addExecutor("a", Config{}).Fetcher, s.storage, request))
 			require.Greater(t, s.storage.sentBytes.Load(), int64(50*100_000))
@@ -326,6 +327,6 @@ func TestSilentTrackerIsLeftBeforeItsTimeout(t *testing.T) {
 	s.trackers[0].filter.Store(&stall)
 	ctx, cancel := context.WithTimeout(t.Context(), s.peerTimeout*2/3-time.Second)
 	defer cancel()
-	_, err := e.Locate(ctx, s.storage.workspaceID)
+	_, err := e.Locate(ctx, s.storage.workspaceID, id.Workspace{})
 	require.NoError(t, err)
 }

@@ -14,18 +14,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // fakeStorage holds one workspace, and counts what it sends.
 type fakeStorage struct {
-	beforeManifestEnd func() error
-	workspaceID       id.Workspace
-	membership        *pb.Membership
+	workspaceID id.Workspace
+	membership  *pb.Membership
 	// beforeChunk, if set, runs before each chunk is delivered, and can block or fail it.
 	beforeChunk atomic.Pointer[func(context.Context, chunk.Ref) error]
 	// down fails all manifest reads.
@@ -65,7 +65,7 @@ func (s *fakeStorage) commit(firstIndex, count, size int) Request {
 	}
 	s.head++
 	s.trees[s.head] = s.trees[s.head-1].Apply(changes)
-	return Request{WorkspaceID: s.workspaceID, Generation: s.head, Digest: s.trees[s.head].Digest()}
+	return Request{WorkspaceID: s.workspaceID, Generation: s.head, Digest: s.trees[s.head].PlainDigest()}
 }
 
 func (s *fakeStorage) setBeforeChunk(hook func(context.Context, chunk.Ref) error) {
@@ -105,10 +105,18 @@ func (s *fakeStorage) VisitManifest(ctx context.Context, request *pb.ReadManifes
 		visit(&pb.ManifestPage{Entries: entries})
 		visit(&pb.ManifestPage{Entries: entries})
 	}
-	if s.beforeManifestEnd != nil {
-		return s.beforeManifestEnd()
-	}
 	return err
+}
+
+func (s *fakeStorage) ReadTree(_ context.Context, request storageclient.TreeRequest) (manifest.Tree, int64, error) {
+	if s.down.Load() {
+		return manifest.Tree{}, 0, errOutage
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tree := s.trees[request.Generation]
+	s.sentEntryCount.Add(int64(tree.Len()))
+	return tree.WithKey(request.DigestKey), 0, nil
 }
 
 // addCatchUp adds what storage sends with the result of OpenMount.
@@ -139,6 +147,19 @@ func (s *fakeStorage) ReadFrames(ctx context.Context, _ id.Workspace, _ uint64, 
 	}
 	return nil
 }
+
+// LocateChunks knows no location, which leaves every read to ReadFrames.
+func (s *fakeStorage) LocateChunks(
+	_ context.Context, _ id.Workspace, _ uint64, refs []chunk.Ref, _ packclient.DeliverFrameFunc,
+) ([]packclient.Location, error) {
+	return make([]packclient.Location, len(refs)), nil
+}
+
+func (s *fakeStorage) ReadLocated(context.Context, []chunk.Ref, []packclient.Location, uint64, packclient.DeliverFrameFunc) error {
+	return nil
+}
+
+func (s *fakeStorage) WarmConnections(context.Context) {}
 
 // gate blocks callers until it is opened.
 type gate struct {
@@ -175,8 +196,8 @@ func openFetcher(t testing.TB, storage *fakeStorage, config Config) *Fetcher {
 
 // checkSegments compares a complete view, as the kernel would read it, with storage.
 func checkSegments(view *View, storage *fakeStorage, request Request) error {
-	if view.Tree().Digest() != request.Digest {
-		return fmt.Errorf("the view has digest %s, expected %s", view.Tree().Digest(), request.Digest)
+	if view.Tree().PlainDigest() != request.Digest {
+		return fmt.Errorf("the view has digest %s, expected %s", view.Tree().PlainDigest(), request.Digest)
 	}
 	files := make(map[string][]byte)
 	for entry := range view.Tree().All() {

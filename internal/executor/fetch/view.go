@@ -1,114 +1,119 @@
 package fetch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"github.com/cenkalti/backoff/v5"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/cache"
-	"github.com/quillfern/snapws/internal/executor/peer"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/executor/device"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const (
-	// maxRoundCount bounds how often a call starts over because cached chunks vanished or another call's download ended.
-	maxRoundCount = 16
-	// directReadDelay is how long a read waits for a download that has requested its chunk, before it asks storage itself.
-	directReadDelay    = time.Second
-	maxCompletionDelay = 5 * time.Second
-)
+// maxRoundCount bounds how often a call starts over because cached chunks vanished or another call's download ended.
+const maxRoundCount = 16
 
 // Request names one generation.
 type Request struct {
 	WorkspaceID id.Workspace
-	Generation  manifest.Generation
-	Digest      manifest.Digest
+	// RootID is the most distant ancestor of a fork, and otherwise zero.
+	RootID     id.Workspace
+	Generation manifest.Generation
+	// Digest is the manifest's plain digest.
+	Digest manifest.Digest
+	// DigestKey is nil before format version 2. KeyedDigest is then empty, as it is for a generation from before that version.
+	DigestKey   *manifest.DigestKey
+	KeyedDigest []byte
 	// TotalBytes is the sum of the file sizes, or 0 if it is unknown. It only guides the choice of a source.
 	TotalBytes int64
+	// EntryCount is 0 if it is unknown. It only selects how many storage nodes send the manifest.
+	EntryCount int64
 	// MinIndex is a log index at which the generation is pinned. 0 makes reads linearizable.
 	MinIndex uint64
 	// CatchUpFrom is the generation that storage was told is cached, and CatchUp the difference from it, if it was sent.
 	CatchUp     *pb.ManifestPage
 	CatchUpFrom manifest.Generation
-	// Lazy returns the view once the manifest is local.
-	Lazy bool
-	// Prepare, if set, runs beside the download of a complete view of a workspace that is not cached.
-	Prepare func(id.Workspace, manifest.Tree)
+	// OnDemand returns the view once the manifest is local, and fetches its chunks in the background and when they are read.
+	OnDemand bool
+	// OnComplete, if set, is lent a complete view of the newest cached generation when such a download has ended.
+	OnComplete func(*View)
+	// OnColdTree, if set, gets the manifest while its chunks are planned, unless the cache has a complete generation. OpenView waits for it.
+	OnColdTree func(manifest.Tree)
 	// Holder keeps the view across restarts. It is zero for a view that ends with the process.
 	Holder id.Mount
 }
 
 // View is the exact content of one generation. The cache keeps it until Release.
-// A lazy view has no segments, and is read with ReadChunk only.
+// Every chunk has a position in an attached segment. In a view that began on demand, some segments may be incomplete.
 type View struct {
 	*cache.Pin
-	workspace    *workspace
-	minIndex     uint64
-	complete     atomic.Bool
+	workspace *workspace
+	// session is the device server that shows the incomplete segments, or nil.
+	session      *device.Session
+	isComplete   atomic.Bool
 	awaitedBytes atomic.Int64
-	// expectedBytes stands in for awaitedBytes in a lazy view whose download is planned in the background.
-	expectedBytes int64
-	// stopCompletion ends a lazy view's background download.
-	stopCompletion context.CancelFunc
-	releaseOnce    sync.Once
+	isReleased   atomic.Bool
+	usage        viewUsage
 }
 
-// OpenView returns a view whose manifest matches request.Digest and, unless it is lazy,
+// OpenView returns a view whose manifest matches request.Digest and, unless it is on demand,
 // whose chunks are all local and verified. When warm, it costs O(difference).
 func (f *Fetcher) OpenView(ctx context.Context, request Request) (*View, error) {
 	return f.openView(ctx, request, false)
 }
 
 func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool) (*View, error) {
-	w, err := f.acquire(request.WorkspaceID)
+	w, err := f.acquireRoot(request)
 	if err != nil {
 		return nil, err
 	}
+	if w.raiseMinIndex(request.MinIndex); w.GetCompleteGeneration() == 0 && request.OnDemand {
+		defer f.scheduler.beginForeground()()
+	}
 	o := &operation{workspace: w, request: request, needsChunks: true}
+	usage := viewUsage{start: w.usage.readSince(Usage{})}
+	defer progress.From(ctx).Enter(progress.PhaseMount)
 	w.CheckSegments()
 	tree, err := o.resolveTree(ctx)
-	defer leaveDownloads(o.earlyDownloads)
 	if err != nil {
-		o.shared.Close()
 		w.release()
 		return nil, err
 	}
-	view := &View{Pin: w.Pin(request.Holder, request.Generation, tree), workspace: w, minIndex: request.MinIndex, stopCompletion: func() {}}
-	for _, d := range o.earlyDownloads {
-		view.awaitedBytes.Add(d.totalBytes)
-	}
-	// On a cold cache these steps take O(workspace), so they run while the missing chunks are listed and fetched.
-	var coldSteps sync.WaitGroup
+	view := &View{Pin: w.Pin(request.Holder, request.getKey(), tree), workspace: w, usage: usage}
+	progress.From(ctx).Enter(progress.PhaseCache)
+	// On a cold cache this takes O(workspace), so it runs while the missing chunks are listed.
+	var flush sync.WaitGroup
 	if w.GetCompleteGeneration() == 0 {
-		coldSteps.Go(w.FlushManifests)
-		if request.Prepare != nil && !request.Lazy {
-			coldSteps.Go(func() { request.Prepare(w.ID(), tree) })
+		if flush.Go(w.FlushManifests); request.OnColdTree != nil && !isRecovery {
+			flush.Go(func() { request.OnColdTree(tree) })
 		}
 	}
-	if request.Lazy {
-		err = o.startCompletion(view)
-	} else {
-		err = o.completeView(ctx, view, view.Attach)
-		o.shared.Close()
+	attach := o.completeView
+	if request.OnDemand {
+		attach = o.attachOnDemand
 	}
-	coldSteps.Wait()
-	if err == nil {
-		err = view.Persist(isRecovery && !request.Lazy)
+	if err = attach(ctx, view); apierror.HasCode(err, apierror.NoSpace) && f.stopOrphanedCompletions() {
+		err = attach(ctx, view)
+	}
+	if flush.Wait(); err == nil {
+		err = view.Persist(isRecovery)
+	}
+	if err == nil && !view.IsComplete() {
+		o.startCompletion(view)
+		return view, nil
 	}
 	if err != nil {
 		view.Release()
 		return nil, err
 	}
+	view.usage.total = new(view.GetUsage())
 	return view, nil
 }
 
@@ -118,6 +123,9 @@ func (f *Fetcher) RecoverView(ctx context.Context, request Request) (*View, erro
 	f.mutex.Lock()
 	f.recovering[request.Holder] = true
 	f.mutex.Unlock()
+	if f.cache.HasHolder(request.Holder, request.WorkspaceID) {
+		request.RootID = id.Workspace{} // The first release cached a fork by itself.
+	}
 	view, err := f.openView(ctx, request, true)
 	if err == nil {
 		f.mutex.Lock()
@@ -129,6 +137,10 @@ func (f *Fetcher) RecoverView(ctx context.Context, request Request) (*View, erro
 
 // ReleaseUnrecovered releases the views of earlier processes that RecoverView was not called for.
 func (f *Fetcher) ReleaseUnrecovered() {
+	for _, w := range f.inheritors {
+		defer w.release()
+	}
+	f.inheritors = nil
 	err := f.cache.ReleaseInherited(func(holder id.Mount) bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -147,124 +159,73 @@ func (f *Fetcher) ReleaseHolder(holder id.Mount) error {
 	return f.cache.ReleaseInherited(func(other id.Mount) bool { return other != holder })
 }
 
-// completeView downloads the view's chunks until isComplete finds them all.
-func (o *operation) completeView(ctx context.Context, view *View, isComplete func() bool) error {
+// completeView downloads chunks until the view can attach complete segments.
+func (o *operation) completeView(ctx context.Context, view *View) error {
 	for range maxRoundCount {
-		if isComplete() {
-			view.complete.Store(true)
+		if view.Attach() {
+			view.isComplete.Store(true)
 			return nil
 		}
-		downloads, err := o.joinDownloads(view)
-		if err != nil {
-			return err
+		var isForOthers bool
+		downloads, err := o.joinDownloads(view, true, func() []chunk.Ref {
+			refs := o.ListMissing(view.Tree())
+			if isForOthers = len(refs) == 0; isForOthers { // The view's chunks share segments with those of other generations.
+				return o.ListAwaited()
+			}
+			return refs
+		})
+		if err == nil {
+			err = waitForDownloads(ctx, view.Key(), downloads, !o.request.OnDemand)
 		}
-		if err := waitForDownloads(ctx, view.Generation(), downloads); err != nil {
+		// The view may also have joined such a download of another view of its generation.
+		if apierror.HasCode(err, apierror.NotFound) && (isForOthers || len(o.ListMissing(view.Tree())) == 0) {
+			o.RetireSegments((*cache.Segment).IsIncomplete) // Storage has collected what they lack.
+		} else if err != nil {
 			return err
 		}
 		o.CheckSegments()
 	}
+	return newLostChunksError(view)
+}
+
+func newLostChunksError(view *View) error {
 	return apierror.New(apierror.Unavailable, "generation %d is incomplete after %d downloads: the cache keeps losing chunks", view.Generation(), maxRoundCount)
 }
 
-// startCompletion checks that a lazy view fits, and fetches its chunks until it is complete or released.
-func (o *operation) startCompletion(view *View) (err error) {
-	var downloads []*download
-	// Listing the chunks of a cold workspace takes O(workspace). If they clearly fit, the mount does not wait for that.
-	if tree := view.Tree(); o.GetCompleteGeneration() == 0 && tree.TotalBytes() >= minEarlyBytes && o.fetcher.cache.HasRoom(2*cache.EstimateSize(tree)) {
-		view.expectedBytes = tree.TotalBytes()
-	} else if downloads, err = o.joinDownloads(view); err != nil {
-		o.shared.Close()
-		return err
-	}
-	ctx, cancel := context.WithCancel(o.fetcher.ctx)
-	view.stopCompletion = cancel
-	view.complete.Store(view.expectedBytes == 0 && len(downloads) == 0 && o.MarkComplete(view.Generation()))
-	o.retain()
-	o.fetcher.startTask(func() {
-		defer o.release()
-		if view.expectedBytes > 0 {
-			downloads, _ = o.joinDownloads(view)
-		}
-		for _, d := range downloads {
-			d.getPositions() // The first read would have to build this index.
-		}
-		_ = waitForDownloads(ctx, view.Generation(), downloads) // The loop below repeats what failed.
-		o.shared.Close()
-		policy := backoff.NewExponentialBackOff()
-		policy.MaxInterval = maxCompletionDelay
-		_, _ = backoff.Retry(ctx, func() (struct{}, error) {
-			if ctx.Err() != nil {
-				return struct{}{}, ctx.Err()
-			}
-			return struct{}{}, o.completeView(ctx, view, func() bool { return o.MarkComplete(view.Generation()) })
-		}, backoff.WithBackOff(policy), backoff.WithMaxElapsedTime(0))
-	})
-	return nil
-}
+// AwaitedBytes returns the size of what the cache lacked when the view was opened. It is 0 if the cache was warm.
+func (v *View) AwaitedBytes() int64 { return v.awaitedBytes.Load() }
 
-// AwaitedBytes returns the size of the downloads that the view has started or joined. It is 0 if the cache was warm.
-func (v *View) AwaitedBytes() int64 { return cmp.Or(v.expectedBytes, v.awaitedBytes.Load()) }
-
-// MissingBytes returns the size of the view's chunks that are not local yet.
-func (v *View) MissingBytes() int64 {
-	if v.complete.Load() {
-		return 0
-	}
-	return peer.SumSizes(v.workspace.ListMissing(v.Tree()))
-}
+// IsComplete reports whether every chunk is local.
+func (v *View) IsComplete() bool { return v.isComplete.Load() }
 
 // ReadChunk returns a verified chunk in buffer, which it grows if needed. A chunk that is not
 // local is fetched at once, with read-ahead. During an outage it waits as long as the pack
 // client retries, and then fails.
 func (v *View) ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error) {
-	w := v.workspace
-	data, err := v.ReadCachedChunk(ref.Hash, buffer)
+	return v.workspace.readOrFetchChunk(ctx, ref, buffer, v.ReadCachedChunk)
+}
+
+func (w *workspace) readOrFetchChunk(ctx context.Context, ref chunk.Ref, buffer []byte, readCached func(chunk.Hash, []byte) ([]byte, error)) ([]byte, error) {
+	data, err := readCached(ref.Hash, buffer)
 	if err == nil {
-		if !v.complete.Load() {
-			w.continueReadAhead(ref.Hash)
-		}
 		return data, nil
 	}
-
-	arrived, markArrived := context.WithCancel(ctx)
-	defer markArrived()
-	defer w.Watch([]chunk.Hash{ref.Hash}, markArrived).Stop()
-	if d := w.prioritize(ref.Hash); d != nil {
-		select {
-		case <-arrived.Done():
-		case <-d.done:
-		case <-time.After(directReadDelay):
-		}
+	if err := w.fetchChunks(ctx, []chunk.Ref{ref}, true); err != nil && !apierror.HasCode(err, apierror.NoSpace) {
+		return nil, err
 	}
-	if arrived.Err() == nil {
-		if data, err = v.readFromStorage(arrived, ref, buffer); err == nil || arrived.Err() == nil {
-			return data, err
-		}
-	}
-	if data, err = v.ReadCachedChunk(ref.Hash, buffer); errors.Is(err, cache.ErrMissing) {
-		return v.readFromStorage(ctx, ref, buffer)
+	if data, err = readCached(ref.Hash, buffer); errors.Is(err, cache.ErrMissing) { // A full cache does not fail the read.
+		err = w.readFromMembers(ctx, origin{w.ID(), w.minIndex.Load()}, []chunk.Ref{ref}, func(chunks []chunk.Content) error {
+			data = append(buffer[:0], chunks[0].Data...)
+			return nil
+		})
 	}
 	return data, err
 }
 
-func (v *View) readFromStorage(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error) {
-	w := v.workspace
-	err := w.fetcher.config.Packs.ReadFrames(ctx, w.ID(), v.minIndex, []chunk.Ref{ref}, func(chunks []chunk.Content) error {
-		buffer = append(buffer[:0], chunks[0].Data...)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	_ = putChunks(w.Workspace, chunk.Content{Hash: ref.Hash, Data: buffer}) // A full cache does not fail the read.
-	return buffer, nil
-}
-
 // Release ends the view. Further calls do nothing.
 func (v *View) Release() {
-	v.releaseOnce.Do(func() {
-		v.stopCompletion()
+	if !v.isReleased.Swap(true) {
 		v.Pin.Release()
 		v.workspace.release()
-	})
+	}
 }

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/cache"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const waitTimeout = time.Minute
@@ -75,7 +75,7 @@ func TestCancelledWaiterDoesNotFailTheOthers(t *testing.T) {
 }
 
 func TestWholeManifestIsFetchedAgain(t *testing.T) {
-	for name, spoil := range map[string]func(*fakeStorage){
+	for name, injectFault := range map[string]func(*fakeStorage){
 		"collected generation": func(storage *fakeStorage) { delete(storage.trees, 1) },
 		"digest mismatch":      func(storage *fakeStorage) { storage.trees[1] = storage.trees[2] },
 	} {
@@ -84,7 +84,7 @@ func TestWholeManifestIsFetchedAgain(t *testing.T) {
 			f := openFetcher(t, storage, Config{})
 			require.NoError(t, mountOnce(t.Context(), f, storage, storage.commit(0, 50, 100)))
 			request := storage.commit(0, 1, 100)
-			spoil(storage)
+			injectFault(storage)
 			require.NoError(t, mountOnce(t.Context(), f, storage, request))
 			require.EqualValues(t, 100, storage.sentEntryCount.Load())
 			require.EqualValues(t, 51*100, storage.sentBytes.Load())
@@ -123,7 +123,7 @@ func TestOverloadFailsNoDownloadThatProgresses(t *testing.T) {
 func TestLargeDownloadFetchesEachChunkOnce(t *testing.T) {
 	storage := newStorage()
 	request := storage.commit(0, 700, 100_000)
-	require.Greater(t, storage.trees[1].TotalBytes(), int64(minScatteredBytes))
+	require.Greater(t, storage.trees[1].TotalBytes(), int64(maxRequestCount*batchBytes))
 	require.NoError(t, mountOnce(t.Context(), openFetcher(t, storage, Config{}), storage, request))
 	require.EqualValues(t, 700*100_000, storage.sentBytes.Load())
 }
@@ -170,7 +170,7 @@ func TestMountReclaimsItsOwnDeadChunksButNotAnotherMounts(t *testing.T) {
 	view, err := f.OpenView(t.Context(), storage.commit(0, 30, 200_000))
 	require.NoError(t, err)
 	request := storage.commit(0, 30, 200_000)
-	for _, request.Lazy = range []bool{true, false} {
+	for _, request.OnDemand = range []bool{true, false} {
 		_, err = f.OpenView(t.Context(), request)
 		require.True(t, apierror.HasCode(err, apierror.NoSpace), "%v", err)
 	}
@@ -200,18 +200,22 @@ func readFile(ctx context.Context, t *testing.T, view *View, storage *fakeStorag
 	return nil
 }
 
-func TestLazyReadsOvertakeTheDownloadAndReadAhead(t *testing.T) {
+func TestOnDemandReadsOvertakeTheDownloadAndReadAhead(t *testing.T) {
 	storage, g := newStorage(), newGate()
 	f := openFetcher(t, storage, Config{})
-	storage.commit(0, 1, 16<<20)
-	request := storage.commit(1, 1000, 10_000)
-	request.Lazy = true
+	// The download begins with the smallest files, which block it.
+	const blockedCount = 4000
+	storage.commit(0, blockedCount, 2500)
+	request := storage.commit(blockedCount, 1000, 10_000)
+	request.OnDemand = true
 	isBlocked := make(map[chunk.Hash]bool)
-	for _, hash := range storage.trees[1].Get(getFileName(0)).Chunks {
-		isBlocked[hash] = true
+	for entry := range storage.trees[1].All() {
+		isBlocked[entry.Chunks[0]] = entry.Path < getFileName(3000)
 	}
+	var blockedCallCount atomic.Int64
 	storage.setBeforeChunk(func(ctx context.Context, ref chunk.Ref) error {
-		if isBlocked[ref.Hash] {
+		if isBlocked[ref.Hash] && g.opened.Err() == nil {
+			blockedCallCount.Add(1)
 			return g.wait(ctx, ref)
 		}
 		return nil
@@ -219,25 +223,26 @@ func TestLazyReadsOvertakeTheDownloadAndReadAhead(t *testing.T) {
 	view, err := f.OpenView(t.Context(), request)
 	require.NoError(t, err)
 	defer view.Release()
-	require.Equal(t, view.Tree().TotalBytes(), view.MissingBytes())
+	require.Equal(t, view.Tree().TotalBytes(), view.AwaitedBytes())
+	waitUntil(t, func() bool { return blockedCallCount.Load() == maxBackgroundCount })
 
-	require.NoError(t, readFile(t.Context(), t, view, storage, 1))
-	require.LessOrEqual(t, storage.sentBytes.Load(), int64(minWindowBytes+10_000))
-	for index := 2; index <= 1000; index++ {
-		require.NoError(t, readFile(t.Context(), t, view, storage, index))
+	require.NoError(t, readFile(t.Context(), t, view, storage, blockedCount))
+	require.EqualValues(t, 10_000, storage.sentBytes.Load())
+	for index := 1; index < 1000; index++ {
+		require.NoError(t, readFile(t.Context(), t, view, storage, blockedCount+index))
 	}
-	require.Less(t, storage.chunkCallCount.Load(), int64(minReaderCount+10))
+	require.Less(t, storage.chunkCallCount.Load(), int64(maxBackgroundCount+16))
 
 	g.markOpened()
-	waitUntil(t, view.complete.Load)
+	waitUntil(t, view.IsComplete)
 	require.NoError(t, readFile(t.Context(), t, view, storage, 0))
 	require.Equal(t, view.Tree().TotalBytes(), storage.sentBytes.Load())
 }
 
-func TestLazyViewOutlastsAnOutageAndDamage(t *testing.T) {
+func TestOnDemandViewOutlastsAnOutageAndDamage(t *testing.T) {
 	storage := newStorage()
-	f, request := openFetcher(t, storage, Config{}), storage.commit(0, 20, 10_000)
-	request.Lazy = true
+	f, request := openFetcher(t, storage, Config{}), storage.commit(0, 500, 10_000)
+	request.OnDemand = true
 	storage.setBeforeChunk(func(context.Context, chunk.Ref) error { return errOutage })
 	view, err := f.OpenView(t.Context(), request)
 	require.NoError(t, err)
@@ -245,15 +250,15 @@ func TestLazyViewOutlastsAnOutageAndDamage(t *testing.T) {
 	require.ErrorIs(t, readFile(t.Context(), t, view, storage, 3), errOutage)
 
 	storage.setBeforeChunk(nil)
-	waitUntil(t, func() bool { return view.MissingBytes() == 0 })
-	request.Lazy = false
+	waitUntil(t, view.IsComplete)
+	request.OnDemand = false
 	complete, err := f.OpenView(t.Context(), request)
 	require.NoError(t, err)
 	defer complete.Release()
 	path, _, _ := complete.LocateChunkFile(view.Tree().Get(getFileName(3)).Chunks[0])
 	require.NoError(t, os.Truncate(path, 0))
 	require.NoError(t, readFile(t.Context(), t, view, storage, 3))
-	require.NoError(t, view.CheckIntegrity())
+	require.ErrorIs(t, view.CheckIntegrity(), cache.ErrDamaged)
 }
 
 // BenchmarkOpenView measures a cold open from a storage without latency, and a warm one that is 20 files behind.

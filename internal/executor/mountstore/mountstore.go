@@ -1,4 +1,4 @@
-// Package mountstore keeps an executor's mounts and commit state in one Pebble
+// Package mountstore keeps an executor's mounts and commit state in one mirrored Pebble
 // database, so that concurrent requests share their fsyncs.
 package mountstore
 
@@ -17,8 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pebblefs"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -38,6 +37,7 @@ const (
 const (
 	versionKey  = "v"
 	clusterKey  = "c"
+	sequenceKey = "s"
 	mountPrefix = 'm'
 	// The key of a tombstone continues with its time and its mount's ID.
 	tombstonePrefix = 't'
@@ -62,7 +62,7 @@ const (
 
 // Store is safe for concurrent use. The caller serializes the writes of one mount.
 type Store struct {
-	database   *pebble.DB
+	database   *mirroredDatabase
 	filesystem vfs.FS
 	directory  string
 
@@ -100,16 +100,19 @@ type Update struct {
 // Open opens or creates the store, and locks directory against other processes.
 // A failed write ends the process, so filesystem should be a pebblefs.SpaceGuard.
 func Open(filesystem vfs.FS, directory string) (*Store, error) {
-	database, err := pebble.Open(directory, &pebble.Options{FS: pebblefs.PrefillLogs(pebblefs.OrderMarkers(filesystem)), Logger: logger{}, CacheSize: 4 << 20, MemTableSize: 1 << 20, FormatMajorVersion: pebble.FormatValueSeparation})
+	database, err := openMirrored(filesystem, directory)
 	if err != nil {
 		return nil, fmt.Errorf("open the mount store %q: %w", directory, err)
 	}
 	s := &Store{database: database, filesystem: filesystem, directory: directory}
 	version, err := s.get([]byte(versionKey))
-	if err == nil && version == nil {
-		err = database.Set([]byte(versionKey), []byte(formatVersion), pebble.Sync)
-	} else if err == nil && string(version) != formatVersion && string(version) != pagedFormatVersion {
+	if version == nil {
+		version = []byte(formatVersion)
+	}
+	if err == nil && string(version) != formatVersion && string(version) != pagedFormatVersion {
 		err = fmt.Errorf("the mount store %q has format version %q, and this build reads versions %s and %s", directory, version, formatVersion, pagedFormatVersion)
+	} else if err == nil && database.sequence == 0 { // The mirror counts only once it has a sequence number.
+		err = s.set(versionKey, string(version))
 	}
 	if err != nil {
 		return nil, errors.Join(err, database.Close())
@@ -123,7 +126,7 @@ func Open(filesystem vfs.FS, directory string) (*Store, error) {
 func (s *Store) BindToCluster(clusterID string) error {
 	bound, err := s.get([]byte(clusterKey))
 	if err == nil && bound == nil {
-		return s.database.Set([]byte(clusterKey), []byte(clusterID), pebble.Sync)
+		return s.set(clusterKey, clusterID)
 	} else if err == nil && string(bound) != clusterID {
 		return fmt.Errorf("%q belongs to cluster %s, and the certificate to cluster %s; use an empty data directory", s.directory, bound, clusterID)
 	}
@@ -230,10 +233,12 @@ func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) er
 		if update.DeletesPendingPages {
 			err = errors.Join(err, batch.DeleteRange(makeKey(mountID, tagPendingPage, ""), makeKey(mountID, tagPendingPage+1, ""), nil))
 		}
-		metadata := &pb.SavedPath{}
 		for _, saved := range update.SavedPaths {
-			path := string(saved.GetEntry().GetPath())
-			metadata.Entry, metadata.BaseGeneration, metadata.Diverged = saved.GetEntry(), saved.GetBaseGeneration(), saved.GetDiverged()
+			path, metadata := string(saved.GetEntry().GetPath()), saved
+			if len(saved.GetContent()) > 0 { // The content has a key of its own, which Load does not read.
+				metadata = proto.CloneOf(saved)
+				metadata.Content = nil
+			}
 			err = errors.Join(err, setMessage(batch, makeKey(mountID, tagSavedPath, path), metadata))
 			if saved.GetDiverged() {
 				err = errors.Join(err, batch.Set(makeKey(mountID, tagContent, path), saved.GetContent(), nil))
@@ -294,7 +299,7 @@ func (s *Store) write(durability Durability, fill func(*pebble.Batch) error) err
 	s.mutex.Lock()
 	coveredCount := s.deferredCount
 	s.mutex.Unlock()
-	if err := batch.Commit(&pebble.WriteOptions{Sync: durability == Synced}); err != nil {
+	if err := s.database.commitBatch(batch, durability); err != nil {
 		return fmt.Errorf("write the mount store %q: %w", s.directory, err)
 	}
 	s.mutex.Lock()
@@ -311,6 +316,10 @@ func (s *Store) write(durability Durability, fill func(*pebble.Batch) error) err
 		s.timer.Reset(deferredSyncDelay)
 	}
 	return nil
+}
+
+func (s *Store) set(key, value string) error {
+	return s.write(Synced, func(batch *pebble.Batch) error { return batch.Set([]byte(key), []byte(value), nil) })
 }
 
 func (s *Store) get(key []byte) ([]byte, error) {

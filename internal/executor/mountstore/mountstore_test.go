@@ -18,8 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pebblefs"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/pebblefs"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -46,6 +46,17 @@ func newUpdate() Update {
 		SavedPaths: []*pb.SavedPath{{Entry: &pb.Entry{Path: []byte("notes\xff")}, Diverged: true, Content: []byte("ancestor")}},
 		RequestKey: "first", Response: &pb.CommitResponse{Generation: 7},
 	}
+}
+
+func TestSavedPathKeepsEveryFieldButItsContent(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	store, mountID := openStore(t, filesystem, "state"), id.New[id.Mount]()
+	require.NoError(t, store.Add(mountID, &pb.LocalMount{}))
+	saved := &pb.SavedPath{Entry: &pb.Entry{Path: []byte("a")}, BaseGeneration: 2, Diverged: true, Content: []byte("ancestor"), HasLocalTime: true, DirectoryId: 9}
+	require.NoError(t, store.Apply(mountID, Update{SavedPaths: []*pb.SavedPath{saved}}, Synced))
+	require.NotEmpty(t, saved.GetContent())
+	saved.Content = nil
+	require.EqualExportedValues(t, []*pb.SavedPath{saved}, loadAfterPowerLoss(t, filesystem)[0].SavedPaths)
 }
 
 func TestSyncedWritesSurvivePowerLoss(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 // A power loss can undo a backend's removal of a snapshot, which is not synced. Without a tombstone the

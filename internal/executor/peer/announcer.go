@@ -3,17 +3,19 @@ package peer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/health"
+	"github.com/quillfern/snapws/internal/cluster/hedge"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/executor/cache"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -28,23 +30,23 @@ const (
 
 // trackerState is guarded by the Network's mutex.
 type trackerState struct {
-	client pbconnect.TrackerServiceClient
-	zone   string
-	// down is set by a failed request and cleared by a successful one.
-	down       bool
+	client     pbconnect.TrackerServiceClient
+	member     *pb.Member
 	announcing bool
 	sentTime   time.Time
 	// accepted is what the tracker holds, or nil if that is unknown.
 	accepted map[id.Workspace]cache.Summary
 	// hasTransfers is set while the tracker may list a transfer.
 	hasTransfers bool
+	// isDraining is that of the last accepted announcement.
+	isDraining bool
 }
 
 // getTracker creates the state if necessary. The caller holds the mutex.
 func (n *Network) getTracker(member *pb.Member) *trackerState {
 	address := member.GetAddress()
 	if n.trackers[address] == nil {
-		n.trackers[address] = &trackerState{client: pbconnect.NewTrackerServiceClient(n.trackerClient, "https://"+address), zone: member.GetZone()}
+		n.trackers[address] = &trackerState{client: pbconnect.NewTrackerServiceClient(n.trackerClient, "https://"+address), member: member}
 	}
 	return n.trackers[address]
 }
@@ -53,7 +55,7 @@ func (n *Network) getTracker(member *pb.Member) *trackerState {
 // and then the others. The caller holds the mutex.
 func (n *Network) rankTrackers(workspaceID id.Workspace) (up, down []*trackerState) {
 	for _, member := range packclient.RankMembers(n.config.Cluster.GetMembership().GetMembers(), workspaceID.Bytes()) {
-		if tracker := n.getTracker(member); tracker.down {
+		if tracker := n.getTracker(member); n.health.IsSuspect(tracker.member) {
 			down = append(down, tracker)
 		} else {
 			up = append(up, tracker)
@@ -68,38 +70,42 @@ func (n *Network) newCaller() *pb.TrackerCaller {
 	return &pb.TrackerCaller{Session: n.session, Sequence: n.sequence, Address: n.config.Address}
 }
 
-// callTracker calls trackers in order until one answers.
+// callTracker calls trackers in order until one answers. It never hedges, because two trackers would split a zone's transfers.
+// A tracker that fails stays a suspect until it accepts an announcement.
 func (n *Network) callTracker(ctx context.Context, trackers []*trackerState, call func(context.Context, *trackerState) error) error {
-	err := errors.New("none is known to be up")
+	members := make([]*pb.Member, len(trackers))
 	for index, tracker := range trackers {
-		callCtx, cancel := context.WithTimeout(ctx, n.getShortTimeout())
-		var probe sync.WaitGroup
-		if index+1 < len(trackers) {
-			probe.Go(func() { n.cancelIfSilent(callCtx, cancel, selectProbeTarget(tracker, trackers[index+1:])) })
-		}
-		err = call(callCtx, tracker)
-		cancel()
-		probe.Wait()
-		if err != nil && ctx.Err() != nil {
-			break
-		}
-		n.mutex.Lock()
-		changed := tracker.down != (err != nil)
-		tracker.down = err != nil
-		n.mutex.Unlock()
-		if changed {
-			n.requestAnnounce()
-		}
-		if err == nil {
-			return nil
-		}
+		members[index] = tracker.member
 	}
-	return apierror.New(apierror.Unavailable, "no tracker answered: %w", err)
+	_, err := hedge.RunRequest(ctx, n.health, hedge.Request{
+		Candidates: members, RequiredCount: 1, FailurePeriod: health.UntilSuccess, GetDelay: func(time.Duration) time.Duration { return math.MaxInt64 },
+		Attempt: func(ctx context.Context, index int) error {
+			ctx, cancel := context.WithTimeout(ctx, n.getShortTimeout())
+			var probe sync.WaitGroup
+			defer probe.Wait()
+			defer cancel()
+			if index+1 < len(trackers) {
+				probe.Go(func() { n.cancelIfSilent(ctx, cancel, selectProbeTarget(trackers[index], trackers[index+1:])) })
+			}
+			if err := call(ctx, trackers[index]); err != nil {
+				return apierror.New(apierror.Unavailable, "%w", err)
+			}
+			return nil
+		},
+	})
+	if len(members) > 0 && n.health.IsSuspect(members[0]) {
+		n.requestAnnounce() // Its holdings move to the next tracker.
+	}
+	if err != nil {
+		return apierror.New(apierror.Unavailable, "no tracker answered: %w", err)
+	}
+	return nil
 }
 
 // selectProbeTarget prefers the first candidate outside the called tracker's zone, which may be lost as a whole.
 func selectProbeTarget(called *trackerState, candidates []*trackerState) *trackerState {
-	return candidates[max(slices.IndexFunc(candidates, func(candidate *trackerState) bool { return candidate.zone != called.zone }), 0)]
+	isInOtherZone := func(candidate *trackerState) bool { return candidate.member.GetZone() != called.member.GetZone() }
+	return candidates[max(slices.IndexFunc(candidates, isInOtherZone), 0)]
 }
 
 // cancelIfSilent cancels a call early if a later tracker answers a probe many times faster. The
@@ -174,16 +180,26 @@ func (n *Network) announce(ctx context.Context, group *sync.WaitGroup) int {
 		if up, _ := n.rankTrackers(workspaceID); len(up) > 0 {
 			transfers[up[0]] = append(transfers[up[0]], t.toProto())
 		}
-		t.recordRate()
+	}
+	hints := make(map[*trackerState][]*pb.ReadHints)
+	for workspaceID, keys := range n.unsentHints {
+		if up, _ := n.rankTrackers(workspaceID); len(up) > 0 {
+			hints[up[0]] = append(hints[up[0]], &pb.ReadHints{WorkspaceId: workspaceID.Bytes(), Keys: keys})
+		}
 	}
 	for tracker, held := range holdings {
 		request := &pb.AnnounceRequest{Full: tracker.accepted == nil, Holdings: listChanges(tracker.accepted, held), Transfers: transfers[tracker]}
-		age := time.Since(tracker.sentTime)
-		due := age >= announceInterval/2 && (tracker.down || len(request.Transfers) > 0) || age >= heartbeatInterval && len(held) > 0
+		request.ReadHints, request.IsDraining = hints[tracker], n.isDraining.Load()
+		age, isDown := time.Since(tracker.sentTime), n.health.IsSuspect(tracker.member)
+		due := age >= announceInterval/2 && (isDown || len(request.Transfers)+len(request.ReadHints) > 0) || age >= heartbeatInterval && len(held) > 0
 		// The first request removes what an earlier process announced.
-		changed := tracker.sentTime.IsZero() || len(request.Holdings) > 0 || tracker.hasTransfers && len(request.Transfers) == 0
-		if tracker.announcing || !due && (!changed || tracker.down) {
+		changed := tracker.sentTime.IsZero() || len(request.Holdings) > 0 || tracker.hasTransfers && len(request.Transfers) == 0 ||
+			tracker.isDraining != request.IsDraining
+		if tracker.announcing || !due && (!changed || isDown) {
 			continue
+		}
+		for _, sent := range request.ReadHints {
+			delete(n.unsentHints, id.Workspace(sent.GetWorkspaceId()))
 		}
 		request.Caller = n.newCaller()
 		tracker.announcing, tracker.sentTime, tracker.hasTransfers = true, time.Now(), len(request.Transfers) > 0
@@ -218,6 +234,9 @@ func (n *Network) sendAnnouncement(ctx context.Context, tracker *trackerState, r
 	if tracker.announcing, tracker.accepted = false, held; err != nil || response.GetNeedsFull() {
 		tracker.accepted = nil
 	}
+	if err == nil {
+		tracker.isDraining = request.GetIsDraining()
+	}
 	n.requestAnnounce() // For what changed meanwhile.
 }
 
@@ -237,12 +256,17 @@ func (n *Network) Locate(ctx context.Context, workspaceID id.Workspace) ([]*pb.E
 	self := n.config.Identity.Subject
 	locations := make(map[string]*pb.ExecutorLocation)
 	for _, holder := range response.GetHolders() {
-		locations[holder.GetName()] = &pb.ExecutorLocation{Name: holder.GetName(), Zone: holder.GetZone(), Generation: holder.GetGeneration(), Complete: holder.GetComplete()}
+		locations[holder.GetName()] = &pb.ExecutorLocation{
+			Name: holder.GetName(), Zone: holder.GetZone(), Generation: holder.GetGeneration(), Complete: holder.GetComplete(),
+		}
 	}
 	for _, summary := range n.config.Cache.ListWorkspaces() {
 		if summary.WorkspaceID == workspaceID {
 			locations[self.Name] = &pb.ExecutorLocation{Name: self.Name, Zone: self.Zone, Generation: uint64(summary.Generation), Complete: summary.Complete}
 		}
+	}
+	if n.isDraining.Load() {
+		delete(locations, self.Name)
 	}
 	// Ties are in an order that is stable, and different for each workspace.
 	tieBreakers := make(map[string]string, len(locations))

@@ -4,10 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 func TestProbeTargetIsInAnotherZoneIfPossible(t *testing.T) {
-	called, sameZone, otherZone := &trackerState{zone: "a"}, &trackerState{zone: "a"}, &trackerState{zone: "b"}
+	newTracker := func(zone string) *trackerState { return &trackerState{member: &pb.Member{Zone: zone}} }
+	called, sameZone, otherZone := newTracker("a"), newTracker("a"), newTracker("b")
 	require.Same(t, otherZone, selectProbeTarget(called, []*trackerState{sameZone, otherZone}))
 	require.Same(t, sameZone, selectProbeTarget(called, []*trackerState{sameZone}))
 }

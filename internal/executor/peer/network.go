@@ -1,4 +1,4 @@
-// Package peer shares cached manifests and chunks between the executors of a zone.
+// Package peer shares cached chunks between the executors of a zone.
 //
 // Everything here is best effort. What peers do not deliver, correct and in time, the
 // caller reads from storage.
@@ -6,6 +6,7 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -19,13 +20,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/health"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/cache"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/metrics"
-	"github.com/quillfern/snapws/internal/packclient"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
 const (
@@ -33,18 +35,19 @@ const (
 	DefaultTimeout = 3 * time.Second
 	// maxUploadCount bounds the streams that an executor serves. A refused peer asks for another source.
 	maxUploadCount = 64
-	// frameCacheLength bounds the recently received frames that are relayed without compressing them again.
-	frameCacheLength = 128
+	// frameCacheLength bounds the frames that were recently received or compressed, and are sent again as they are.
+	frameCacheLength = 512
 )
 
 var (
-	// ManifestBytes counts the bytes of manifests that this process received, by source: "storage" or "peer".
-	ManifestBytes = metrics.Factory.NewCounterVec(prometheus.CounterOpts{Name: "snapws_fetch_manifest_bytes_total", Help: "Bytes of manifests received."}, []string{"source"})
+	// ManifestBytes counts the bytes of manifests that this process received, by source, which is "storage".
+	ManifestBytes = metrics.Factory.NewCounterVec(prometheus.CounterOpts{Name: "snapws_fetch_manifest_bytes_total", Help: "Bytes of manifests received."},
+		[]string{"source"})
 
-	receivedChunkBytes    = packclient.FetchBytes.WithLabelValues("peer")
-	receivedManifestBytes = ManifestBytes.WithLabelValues("peer")
-	sentBytes             = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_peer_sent_bytes_total", Help: "Bytes sent to peers."})
-	sourceFailures        = metrics.Factory.NewCounterVec(prometheus.CounterOpts{Name: "snapws_peer_failures_total", Help: "Peers that a download abandoned."}, []string{"reason"})
+	receivedChunkBytes = packclient.FetchBytes.WithLabelValues("peer")
+	sentBytes          = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_peer_sent_bytes_total", Help: "Bytes sent to peers."})
+	sourceFailures     = metrics.Factory.NewCounterVec(prometheus.CounterOpts{Name: "snapws_peer_failures_total", Help: "Peers that a download abandoned."},
+		[]string{"reason"})
 )
 
 // Config configures a Network.
@@ -55,50 +58,55 @@ type Config struct {
 	Address string
 	// UploadRateLimit caps the bytes per second sent to peers. 0 is no cap.
 	UploadRateLimit int64
-	// PreferPeers declines the spare bandwidth of storage.
-	PreferPeers bool
-	// Timeout is how long a peer may be silent. The default is DefaultTimeout.
+	// Timeout is how long a peer may take for a batch that it has, and it scales the tracker timeouts. The default is DefaultTimeout.
 	Timeout time.Duration
-	Cache   *cache.Cache
-	Cluster packclient.Cluster
+	// StallTimeout is how long a peer may be silent. The default is Timeout.
+	StallTimeout time.Duration
+	// WaitForQuiet is called before each frame that no run waits for. It returns within a fraction of Timeout.
+	WaitForQuiet func(context.Context)
+	Cache        *cache.Cache
+	Cluster      packclient.Cluster
 }
 
 // Network is an executor's connection to the trackers and to its peers.
 type Network struct {
 	config                    Config
 	trackerClient, peerClient *http.Client
+	health                    *health.Tracker
 	session                   uint64
 	uploadSlots               *semaphore.Weighted
 	uploadLimiter             *rate.Limiter
 	// frames maps the hash of a list of chunk hashes to the verified encoding of those chunks.
-	frames *lru.Cache[chunk.Hash, []byte]
-	// downloadRate is the bytes per second of the latest large download.
-	downloadRate atomic.Int64
-	announceNow  chan struct{}
+	frames      *lru.Cache[chunk.Hash, []byte]
+	announceNow chan struct{}
+	isDraining  atomic.Bool
 
 	mutex     sync.Mutex
 	sequence  uint64
 	transfers map[id.Workspace]*transfer
 	trackers  map[string]*trackerState // By address.
+	// unsentHints has the keys of the chunks that reads have waited for.
+	unsentHints map[id.Workspace][]uint64
 }
 
 // NewNetwork returns a Network. Run keeps the trackers informed.
 func NewNetwork(config Config) *Network {
 	frames, _ := lru.New[chunk.Hash, []byte](frameCacheLength) // It fails only for a length below 1.
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	config.StallTimeout = cmp.Or(config.StallTimeout, config.Timeout)
 	limit := rate.Inf
 	if config.UploadRateLimit > 0 {
 		limit = rate.Limit(config.UploadRateLimit)
 	}
 	return &Network{
-		config: config, session: rand.Uint64(), frames: frames, announceNow: make(chan struct{}, 1),
+		config: config, health: health.NewTracker(config.Cluster), session: rand.Uint64(), frames: frames, announceNow: make(chan struct{}, 1),
 		trackerClient: transport.NewClient(config.Identity, identity.Storage), peerClient: transport.NewClient(config.Identity, identity.Executor),
 		uploadSlots: semaphore.NewWeighted(maxUploadCount), uploadLimiter: rate.NewLimiter(limit, chunk.MaxEncodedSize),
-		transfers: make(map[id.Workspace]*transfer), trackers: make(map[string]*trackerState),
+		transfers: make(map[id.Workspace]*transfer), trackers: make(map[string]*trackerState), unsentHints: make(map[id.Workspace][]uint64),
 	}
 }
 
-// getShortTimeout bounds a tracker request, and is the window over which a peer's rate is judged.
+// getShortTimeout bounds a tracker request.
 func (n *Network) getShortTimeout() time.Duration { return n.config.Timeout * 2 / 3 }
 
 // withoutCompression keeps Connect from compressing frames a second time.

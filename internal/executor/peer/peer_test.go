@@ -2,33 +2,12 @@ package peer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/proto/pb"
 )
-
-func TestRateMonitor(t *testing.T) {
-	for name, test := range map[string]struct {
-		frame          *pb.PeerFrame
-		remainingBytes int64
-		isSlow         bool
-	}{
-		"a backlog at a tenth of the source's rate":   {&pb.PeerFrame{DownloadRate: 10 << 20}, 1 << 30, true},
-		"a backlog at a quarter of the source's rate": {&pb.PeerFrame{DownloadRate: 4 << 20}, 1 << 30, false},
-		"a source that waits for its own":             {&pb.PeerFrame{DownloadRate: 10 << 20, Starved: true}, 1 << 30, false},
-		"nearly done":                                 {&pb.PeerFrame{DownloadRate: 10 << 20}, 5 << 20, false},
-	} {
-		monitor := &rateMonitor{enabled: true, window: 2 * time.Second, streamCount: 1, remainingBytes: test.remainingBytes}
-		var err error
-		for frameCount := 0; frameCount < 16 && err == nil; frameCount++ {
-			err = monitor.observe(test.frame, 256<<10, 250*time.Millisecond)
-		}
-		require.Equal(t, test.isSlow, err != nil, name)
-	}
-}
 
 func FuzzDecodeFrame(f *testing.F) {
 	refs := []chunk.Ref{{Hash: chunk.ComputeHash([]byte("first")), Size: 5}, {Hash: chunk.ComputeHash([]byte("second")), Size: 6}}

@@ -10,15 +10,13 @@ import (
 	"connectrpc.com/connect"
 	pool "github.com/libp2p/go-buffer-pool"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/cache"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -30,8 +28,8 @@ const (
 	streamHeartbeatInterval = 500 * time.Millisecond
 	// sendTimeout frees the upload slot of a receiver that has stopped reading.
 	sendTimeout = 30 * time.Second
-	// workersPerStream is how many frames of a stream are compressed, or verified and written, at once.
-	workersPerStream = 4
+	// workersPerStream is how many frames of a stream are read and compressed at once.
+	workersPerStream = 2
 )
 
 // Handler serves this executor's cache to other executors.
@@ -64,7 +62,9 @@ func (u *upload) send(ctx context.Context, frame *pb.PeerFrame) error {
 }
 
 // serve streams the frames of produce, with heartbeats between them.
-func (s server) serve(ctx context.Context, workspaceID []byte, stream *connect.ServerStream[pb.PeerFrame], hasBacklog func() bool, produce func(context.Context, *upload) error) error {
+func (s server) serve(
+	ctx context.Context, workspaceID []byte, stream *connect.ServerStream[pb.PeerFrame], hasBacklog func() bool, produce func(context.Context, *upload) error,
+) error {
 	parsedID, err := id.FromBytes[id.Workspace](workspaceID)
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "workspace_id: %w", err)
@@ -101,7 +101,7 @@ func (s server) serve(ctx context.Context, workspaceID []byte, stream *connect.S
 			if err := s.uploadLimiter.WaitN(ctx, len(frame.GetData())); err != nil {
 				return err
 			}
-			frame.Starved, frame.DownloadRate = len(u.frames) == 0 && !hasBacklog(), s.downloadRate.Load()
+			frame.Starved = len(u.frames) == 0 && !hasBacklog()
 			_ = controller.SetWriteDeadline(time.Now().Add(sendTimeout))
 			if err := stream.Send(frame); err != nil {
 				return err
@@ -110,45 +110,6 @@ func (s server) serve(ctx context.Context, workspaceID []byte, stream *connect.S
 		}
 	})
 	return group.Wait()
-}
-
-func (s server) ReadPeerManifest(ctx context.Context, request *pb.ReadPeerManifestRequest, stream *connect.ServerStream[pb.PeerFrame]) error {
-	return s.serve(ctx, request.GetWorkspaceId(), stream, func() bool { return false }, func(ctx context.Context, u *upload) error {
-		fromGeneration, toGeneration := manifest.Generation(request.GetFromGeneration()), manifest.Generation(request.GetToGeneration())
-		if _, found := u.workspace.GetTree(toGeneration); !found {
-			s.waitForTransfer(ctx, u.workspace.ID(), request.GetRank(), true)
-		}
-		from, found := u.workspace.GetTree(fromGeneration)
-		generation, to := u.workspace.GetNearestTree(toGeneration)
-		if generation == 0 || generation == fromGeneration || !found && fromGeneration != 0 {
-			return apierror.New(apierror.NotFound, "executor %q lacks the manifests of generations %d and %d", s.config.Identity.Name, fromGeneration, toGeneration)
-		}
-		var data []byte
-		flush := func(minLength int) error {
-			for ; len(data) >= minLength; data = slices.Delete(data, 0, min(len(data), chunk.MaxSize)) {
-				if err := u.send(ctx, &pb.PeerFrame{Generation: uint64(generation), Data: chunk.Encode(nil, data[:min(len(data), chunk.MaxSize)])}); err != nil {
-					return err
-				}
-			}
-			return nil
-		}
-		page := &pb.ManifestPage{Entries: make([]*pb.Entry, 1)}
-		for _, entry := range manifest.Diff(from, to) {
-			// Concatenated messages parse as one, with their repeated fields joined.
-			page.Entries[0] = entry.ToProto()
-			var err error
-			if data, err = (proto.MarshalOptions{}).MarshalAppend(data, page); err == nil {
-				err = flush(chunk.MaxSize)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := flush(1); err != nil {
-			return err
-		}
-		return u.send(ctx, &pb.PeerFrame{Generation: uint64(generation)}) // For a manifest without entries.
-	})
 }
 
 // parseFrames cuts a request's hashes into its frames.
@@ -178,6 +139,9 @@ func (s server) ReadPeerChunks(ctx context.Context, request *pb.ReadPeerChunksRe
 		for range workersPerStream {
 			group.Go(func() error {
 				for index := range ready {
+					if !request.GetIsAwaited() {
+						s.config.WaitForQuiet(ctx)
+					}
 					if frame := s.buildFrame(u.workspace, frames[index]); frame != nil {
 						frame.Index = uint32(index)
 						if err := u.send(ctx, frame); err != nil {
@@ -187,6 +151,9 @@ func (s server) ReadPeerChunks(ctx context.Context, request *pb.ReadPeerChunksRe
 				}
 				return nil
 			})
+		}
+		if request.GetIsAwaited() {
+			defer s.markAwaited(u.workspace.ID(), request.GetRank())()
 		}
 		s.queueFrames(ctx, u.workspace, request.GetRank(), frames, ready)
 		return group.Wait()
@@ -211,7 +178,7 @@ func (s server) queueFrames(ctx context.Context, workspace *cache.Workspace, ran
 			}
 		})
 	}
-	s.waitForTransfer(ctx, workspace.ID(), rank, false)
+	s.waitForTransfer(ctx, workspace.ID(), rank)
 	for index, watcher := range watchers {
 		if watcher.Stop() {
 			ready <- index
@@ -244,7 +211,7 @@ func (s server) buildFrame(workspace *cache.Workspace, hashes []chunk.Hash) *pb.
 	}
 	encoded := pool.Get(2 * chunk.MaxSize)
 	defer pool.Put(encoded)
-	if frame.Data = slices.Clone(chunk.Encode(encoded[:0], buffer[:length])); len(frame.Omitted) == 0 {
+	if frame.Data = slices.Clone(chunk.EncodeIfCompressible(encoded[:0], buffer[:length])); len(frame.Omitted) == 0 && len(frame.Data) < length {
 		s.frames.Add(key, frame.Data)
 	}
 	return frame

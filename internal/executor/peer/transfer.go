@@ -1,16 +1,16 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quillfern/snapws/internal/executor/cache"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -29,22 +29,18 @@ type transfer struct {
 	workspaceID id.Workspace
 	// ranked is closed once rank is final. It stays 0 if no tracker answered, and then no peer is used.
 	ranked chan struct{}
-	// manifestResolved is closed once waiting for the manifest is pointless.
-	manifestResolved context.Context
-	resolveManifest  context.CancelFunc
-	// degraded is closed when this executor is too slow to relay.
-	degraded context.Context
-	degrade  context.CancelFunc
-
-	receivedBytes atomic.Int64
+	// awaitingCount is the number of peers' requests on which a run waits.
+	awaitingCount atomic.Int32
 
 	// The rest is guarded by the Network's mutex.
 	generation, cachedGeneration manifest.Generation
 	rank                         uint64
-	source, manifestSource       *pb.PeerSource
-	excluded                     []string
-	downloads                    map[*Download]struct{}
-	startTime                    time.Time
+	sources                      []*pb.PeerSource
+	// firstSource is the tracker's choice for an executor that reads from one peer. It balances those by this name.
+	firstSource string
+	hints       *pb.ReadHints
+	excluded    []string
+	downloads   map[*Download]struct{}
 }
 
 // Download is one use of a workspace's transfer. A nil Download finds nothing at peers.
@@ -56,9 +52,9 @@ type Download struct {
 }
 
 // StartDownload registers a download of generation with the tracker, unless one of the workspace is
-// running. Until Close, peers wait for what the workspace gains. expectedBytes is 0 if the size is unknown.
+// running. Until Close, peers wait for what the workspace gains.
 // It returns nil if sharing is off.
-func (n *Network) StartDownload(ctx context.Context, workspace *cache.Workspace, generation manifest.Generation, expectedBytes int64) *Download {
+func (n *Network) StartDownload(ctx context.Context, workspace *cache.Workspace, generation manifest.Generation) *Download {
 	if n == nil || n.config.Address == "" {
 		return nil
 	}
@@ -68,34 +64,18 @@ func (n *Network) StartDownload(ctx context.Context, workspace *cache.Workspace,
 	if !running {
 		t = &transfer{
 			network: n, workspaceID: workspace.ID(), ranked: make(chan struct{}), downloads: make(map[*Download]struct{}),
-			cachedGeneration: cachedGeneration, startTime: time.Now(),
+			cachedGeneration: cachedGeneration,
 		}
-		t.manifestResolved, t.resolveManifest = context.WithCancel(context.Background())
-		t.degraded, t.degrade = context.WithCancel(context.Background())
 		n.transfers[workspace.ID()] = t
 	}
 	d := &Download{transfer: t, workspace: workspace, done: make(chan struct{})}
 	t.downloads[d], t.generation = struct{}{}, max(t.generation, generation)
 	n.mutex.Unlock()
 	if !running {
-		t.findSource(ctx, &pb.FindSourceRequest{ExpectedBytes: expectedBytes, PrefersPeers: n.config.PreferPeers})
+		t.findSource(ctx, &pb.FindSourceRequest{NeedsReadHints: true})
 		close(t.ranked)
 	}
 	return d
-}
-
-// MarkManifestResolved releases the peers that wait for the workspace's manifest.
-func (d *Download) MarkManifestResolved() {
-	if d != nil {
-		d.transfer.resolveManifest()
-	}
-}
-
-// AddBytes counts chunk bytes from any source, for the rate that peers compare theirs with.
-func (d *Download) AddBytes(byteCount int) {
-	if d != nil {
-		d.transfer.receivedBytes.Add(int64(byteCount))
-	}
 }
 
 // Close ends the download. Further calls do nothing.
@@ -105,28 +85,20 @@ func (d *Download) Close() {
 	}
 	d.closeOnce.Do(func() {
 		t, n := d.transfer, d.transfer.network
-		t.resolveManifest()
 		close(d.done)
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		if delete(t.downloads, d); len(t.downloads) == 0 {
 			delete(n.transfers, t.workspaceID)
-			t.recordRate()
 			n.requestAnnounce()
 		}
 	})
 }
 
-func (t *transfer) recordRate() {
-	if byteCount := t.receivedBytes.Load(); byteCount >= 8*MinSharedBytes {
-		t.network.downloadRate.Store(int64(float64(byteCount) / time.Since(t.startTime).Seconds()))
-	}
-}
-
 // toProto needs the Network's mutex.
 func (t *transfer) toProto() *pb.PeerTransfer {
 	return &pb.PeerTransfer{
-		WorkspaceId: t.workspaceID.Bytes(), Generation: uint64(t.generation), Rank: t.rank, Source: t.source.GetName(), Degraded: t.degraded.Err() != nil,
+		WorkspaceId: t.workspaceID.Bytes(), Generation: uint64(t.generation), Rank: t.rank, Source: t.firstSource,
 	}
 }
 
@@ -142,48 +114,49 @@ func (t *transfer) findSource(ctx context.Context, request *pb.FindSourceRequest
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		if tracker.hasTransfers = true; err == nil {
-			t.rank, t.source, t.manifestSource = response.GetRank(), response.GetSource(), response.GetManifestSource()
+			t.rank, t.sources, t.firstSource = response.GetRank(), response.GetSources(), response.GetSource().GetName()
+			if len(t.sources) == 0 && response.GetSource() != nil {
+				t.sources = []*pb.PeerSource{response.GetSource()} // The tracker may be of an earlier release.
+			}
+			t.hints = cmp.Or(response.GetReadHints(), t.hints)
 		}
 		return err
 	}) // Without a tracker there is no source.
 }
 
-// getSources waits for the rank, and returns it with the current sources, which may be nil.
-func (t *transfer) getSources(ctx context.Context) (rank uint64, source, manifestSource *pb.PeerSource) {
+// waitForRank returns 0 if no tracker answered, or ctx ended.
+func (t *transfer) waitForRank(ctx context.Context) uint64 {
 	select {
 	case <-t.ranked:
 	case <-ctx.Done():
-		return 0, nil, nil
+		return 0
 	}
 	t.network.mutex.Lock()
 	defer t.network.mutex.Unlock()
-	return t.rank, t.source, t.manifestSource
+	return t.rank
 }
 
-// dropSource excludes source, and reports whether it was the current one.
-func (t *transfer) dropSource(source *pb.PeerSource) bool {
+func (t *transfer) excludeSource(source *pb.PeerSource) {
 	t.network.mutex.Lock()
 	defer t.network.mutex.Unlock()
 	t.excluded = append(t.excluded, source.GetName())
-	if t.source.GetName() != source.GetName() {
-		return false
-	}
-	t.source = nil
-	return true
 }
 
-// restoreSource makes a dropped source the current one again, unless there is another.
-func (t *transfer) restoreSource(source *pb.PeerSource) {
-	t.network.mutex.Lock()
-	defer t.network.mutex.Unlock()
-	if t.source == nil {
-		t.source = source
+// markAwaited keeps the transfer that a request of rank waits for from pausing, until the result is called.
+func (n *Network) markAwaited(workspaceID id.Workspace, rank uint64) (unmark func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	t := n.transfers[workspaceID]
+	if t == nil || t.rank >= rank {
+		return func() {}
 	}
+	t.awaitingCount.Add(1)
+	return func() { t.awaitingCount.Add(-1) }
 }
 
 // waitForTransfer blocks a peer's request of the given rank while this executor may still gain
-// something for it: the manifest, or else the chunks of the downloads that are running now.
-func (n *Network) waitForTransfer(ctx context.Context, workspaceID id.Workspace, rank uint64, forManifest bool) {
+// something for it: the chunks of the downloads that are running now.
+func (n *Network) waitForTransfer(ctx context.Context, workspaceID id.Workspace, rank uint64) {
 	n.mutex.Lock()
 	t := n.transfers[workspaceID]
 	var downloads []*Download
@@ -194,17 +167,12 @@ func (n *Network) waitForTransfer(ctx context.Context, workspaceID id.Workspace,
 	if t == nil {
 		return
 	}
-	if ownRank, _, _ := t.getSources(ctx); ownRank >= rank {
+	if t.waitForRank(ctx) >= rank {
 		return
 	}
 	for _, d := range downloads {
-		var done <-chan struct{} = d.done
-		if forManifest {
-			done = t.manifestResolved.Done()
-		}
 		select {
-		case <-done:
-		case <-t.degraded.Done():
+		case <-d.done:
 		case <-ctx.Done():
 		}
 	}

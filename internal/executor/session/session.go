@@ -3,13 +3,16 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
 
-	"github.com/quillfern/snapws/internal/id"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -39,6 +42,9 @@ type Storage interface {
 // An ID is held before any command names it, and a renewal reads the observed log index before it
 // lists the held IDs. So whatever storage recorded up to that index and is not listed was released.
 type Session struct {
+	// MayRelease, if set, can keep a renewal from releasing anything. Set it before Run.
+	MayRelease func(context.Context) bool
+
 	storage Storage
 	// syncState makes the state that justifies each release durable.
 	syncState func() error
@@ -47,7 +53,8 @@ type Session struct {
 
 	mutex sync.Mutex
 	// held maps each held ID to the last log index at which storage had no pin for it, or 0.
-	held map[[id.Size]byte]uint64
+	held    map[[id.Size]byte]uint64
+	erasure *pb.ErasureProgress
 }
 
 // New returns a Session. The caller holds all recovered IDs before it calls Run.
@@ -90,6 +97,16 @@ func (s *Session) RenewSoon() {
 	}
 }
 
+// SetErasureProgress adds progress to each renewal, and starts one if it has changed. Before version 2 every replica ignores it.
+func (s *Session) SetErasureProgress(progress *pb.ErasureProgress) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !proto.Equal(progress, cmp.Or(s.erasure, &pb.ErasureProgress{})) {
+		s.RenewSoon()
+	}
+	s.erasure = progress
+}
+
 // IsExpired reports whether storage said that the pin made at openedIndex no longer exists.
 func (s *Session) IsExpired(mountID id.Mount, openedIndex uint64) bool {
 	s.mutex.Lock()
@@ -122,8 +139,12 @@ func (s *Session) Run(ctx context.Context) {
 }
 
 func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error) {
-	renewal := &pb.RenewSession{ObservedIndex: s.storage.GetObservedIndex()}
+	observedIndex, renewal := s.storage.GetObservedIndex(), &pb.RenewSession{}
+	if s.MayRelease == nil || s.MayRelease(ctx) {
+		renewal.ObservedIndex = observedIndex
+	}
 	s.mutex.Lock()
+	renewal.Erasure = s.erasure
 	for liveID := range s.held {
 		renewal.LiveIds = append(renewal.LiveIds, liveID[:])
 	}
@@ -135,7 +156,7 @@ func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error)
 	if err != nil {
 		return 0, err
 	}
-	if renewal.GetObservedIndex() == 0 {
+	if observedIndex == 0 {
 		s.RenewSoon() // The first renewal of a process had no index, so it released nothing.
 	}
 	s.mutex.Lock()

@@ -7,12 +7,13 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // Capture is the content of a directory at one instant. It holds hashes, and reads file data on demand.
@@ -22,15 +23,31 @@ type Capture struct {
 	Tree manifest.Tree
 	// Skipped is sorted by path.
 	Skipped []Skipped
+	// BaseDirectories is set by a backend whose mounts are plain directories.
+	BaseDirectories BaseDirectories
+	// Selection is that of the CaptureOptions.
+	Selection Selection
 
-	scanner   *Scanner
-	root      *node
-	directory *os.File
+	scanner     *Scanner
+	root        *node
+	directory   *os.File
+	replacement *replacement
+	// spool is nil unless an InstantMount made the capture.
+	spool *spool
+	// read is set instead of directory by NewCapture.
+	read ChunkReader
+	// views maps a path to its directoryView.
+	views *sync.Map
 }
 
 // ReadChunk is the ChunkReader for the entries of Tree. It is safe for concurrent
 // use, and returns busy if the chunk was modified after the capture.
 func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+	if replaced := c.replacement.findPath(entry.Path); replaced != nil {
+		return replaced.readChunk(entry, index, buffer)
+	} else if c.read != nil {
+		return c.read(ctx, entry, index, buffer)
+	}
 	ref := entry.GetChunk(index)
 	if base := c.scanner.Base; base != nil && !c.root.findDescendant(entry.Path).hasLocalData() {
 		return base.ReadChunk(ctx, ref, buffer)
@@ -49,7 +66,8 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 	case err == nil && chunk.ComputeHash(data) == ref.Hash:
 		return data, nil
 	case err == nil || errors.Is(err, io.ErrUnexpectedEOF) || c.scanner.isReplacementError(errno):
-		return nil, apierror.New(apierror.Busy, "%q changed while it was being saved: try again when its writer has finished", entry.Path)
+		changedErr := apierror.New(apierror.Busy, "%q changed while it was being saved: try again when its writer has finished", entry.Path)
+		return c.spool.readChunk(ctx, entry, index, buffer, changedErr)
 	default:
 		return nil, NewPathError("read", entry.Path, err)
 	}
@@ -89,4 +107,7 @@ func openDeniedFile(directory int, path string) (file int, err error) {
 }
 
 // Close releases the directory. It may be called more than once.
-func (c *Capture) Close() { c.directory.Close() }
+func (c *Capture) Close() {
+	c.directory.Close()
+	c.spool.close()
+}

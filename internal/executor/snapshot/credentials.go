@@ -14,7 +14,12 @@ import (
 type Credentials struct {
 	UID, GID uint32
 	Groups   []uint32
+	// ProcessID is the process whose root and mount namespace OpenDirectory uses. 0 is this one.
+	ProcessID int32
 }
+
+// RunAs calls function with the file permissions of user.
+func RunAs(user Credentials, function func() error) error { return user.run(function) }
 
 // run calls function on a thread whose file accesses the kernel checks against c.
 // Goroutines that function starts do not inherit the credentials.

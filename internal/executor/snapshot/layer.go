@@ -3,7 +3,8 @@ package snapshot
 import (
 	"slices"
 
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // Layer is what must be written over one tree to obtain another: for each
@@ -11,35 +12,66 @@ import (
 // order. An Absent entry removes a path with all of its descendants. The root is "".
 type Layer map[string][]manifest.Entry
 
+// A TreePreparer is a Backend that can begin the work of Prepare before the tree's chunks have positions.
+type TreePreparer interface {
+	PrepareTree(workspaceID id.Workspace, tree manifest.Tree)
+}
+
 // NewLayer returns the layer that turns from into to, and its number of entries.
 func NewLayer(from, to manifest.Tree) (layer Layer, entryCount int) {
-	layer = Layer{"": nil}
-	var unsorted []string
-	var addEntry func(entry manifest.Entry)
-	addEntry = func(entry manifest.Entry) {
-		parent, _ := manifest.SplitPath(entry.Path)
-		siblings, ok := layer[parent]
-		if !ok {
-			directory := to.Get(parent)
-			if directory.Kind != manifest.Directory {
-				return // An ancestor's entry already removes this path.
-			}
-			addEntry(directory)
-		}
-		if len(siblings) > 0 && siblings[len(siblings)-1].Path > entry.Path {
-			unsorted = append(unsorted, parent) // "a.txt" precedes "a/b", which brings in the unchanged "a".
-		}
-		layer[parent] = append(siblings, entry)
-		if entryCount++; entry.Kind == manifest.Directory {
-			layer[entry.Path] = nil
-		}
-	}
+	b := layerBuilder{layer: Layer{}, to: to, open: []openDirectory{{}}}
 	for _, after := range manifest.Diff(from, to) {
-		addEntry(after)
+		b.addEntry(after)
 	}
-	slices.Sort(unsorted)
-	for _, directory := range slices.Compact(unsorted) {
-		slices.SortFunc(layer[directory], comparePaths)
+	for len(b.open) > 0 {
+		b.closeDirectory()
 	}
-	return layer, entryCount
+	return b.layer, b.entryCount
+}
+
+// layerBuilder uses that a directory's descendants are contiguous in path order: it collects
+// the children of the open directories on one stack, and copies each list once, at its final length.
+type layerBuilder struct {
+	layer      Layer
+	to         manifest.Tree
+	entryCount int
+	// open has the ancestors of the last entry, from the root down.
+	open     []openDirectory
+	children []manifest.Entry
+}
+
+// openDirectory is a directory whose children start at firstChild on the stack.
+type openDirectory struct {
+	path       string
+	firstChild int
+}
+
+// addEntry reports false if an ancestor's entry already removes the path.
+func (b *layerBuilder) addEntry(entry manifest.Entry) bool {
+	parent, _ := manifest.SplitPath(entry.Path)
+	for !manifest.IsWithin(parent, b.open[len(b.open)-1].path) {
+		b.closeDirectory()
+	}
+	if b.open[len(b.open)-1].path != parent {
+		if _, isAdded := b.layer[parent]; !isAdded {
+			if directory := b.to.Get(parent); directory.Kind != manifest.Directory || !b.addEntry(directory) {
+				return false
+			}
+		}
+		b.open = append(b.open, openDirectory{path: parent, firstChild: len(b.children)})
+	}
+	b.children = append(b.children, entry)
+	if b.entryCount++; entry.Kind == manifest.Directory {
+		b.layer[entry.Path] = nil
+	}
+	return true
+}
+
+func (b *layerBuilder) closeDirectory() {
+	directory := b.open[len(b.open)-1]
+	children := append([]manifest.Entry(nil), b.children[directory.firstChild:]...)
+	if !slices.IsSortedFunc(children, comparePaths) { // "a.txt" precedes "a/b", which brings in the unchanged "a".
+		slices.SortFunc(children, comparePaths)
+	}
+	b.layer[directory.path], b.open, b.children = children, b.open[:len(b.open)-1], b.children[:directory.firstChild]
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // resolver turns the nodes of a pass into a tree, by the lookup rules of overlayfs.
@@ -103,11 +103,16 @@ func (r *resolver) resolveDirectory(path string, current, previous directoryView
 }
 
 func (r *resolver) resolveNode(n *node, path string, parentOrigin origin, previousParent directoryView) error {
+	if n.watch != nil && previousParent.node != nil && parentOrigin.Kind == previousParent.lower.Kind && parentOrigin.Path == previousParent.lower.Path {
+		if previous := previousParent.findChild(n.name); previous != nil && previous.watch == n.watch {
+			return nil
+		}
+	}
 	entry := manifest.Entry{Path: path, Kind: n.kind}
 	var lower origin
 	switch n.kind {
 	case manifest.Directory:
-		entry.Mode, lower = n.version.mode&manifest.ModeMask, r.findOrigin(n, parentOrigin)
+		entry.Mode, entry.ModifiedNanos, lower = n.version.mode&manifest.ModeMask, n.version.modifiedNanos, r.findOrigin(n, parentOrigin)
 	case manifest.Symlink:
 		entry.Target, entry.ModifiedNanos = n.target, n.version.modifiedNanos
 	case manifest.File:
@@ -124,6 +129,11 @@ func (r *resolver) resolveNode(n *node, path string, parentOrigin origin, previo
 			r.skipped = append(r.skipped, Skipped{Path: path, Reason: n.skipReason})
 			r.mutex.Unlock()
 		}
+	}
+	if isSaturated(entry.ModifiedNanos) && r.getSaved(path).ModifiedNanos != entry.ModifiedNanos {
+		r.mutex.Lock()
+		r.skipped = append(r.skipped, Skipped{Path: path, Reason: reasonTimeRange})
+		r.mutex.Unlock()
 	}
 	return r.setEntry(entry, directoryView{n, lower}, previousParent)
 }
@@ -163,9 +173,9 @@ func (r *resolver) findChildView(parent directoryView, name string) directoryVie
 // setEntry records what is at a path and below it. current applies to a directory.
 func (r *resolver) setEntry(entry manifest.Entry, current, previousParent directoryView) error {
 	before := r.previousTree.Get(entry.Path)
-	if !before.Equal(entry) {
-		if original := r.base.Get(entry.Path); original.HasSameContent(entry) && !r.isRevert(original, entry) {
-			entry = original
+	if !before.Equal(entry) && current.node != nil {
+		if saved := r.getSaved(entry.Path); saved.HasSameContent(entry) && isRoundedTime(saved.ModifiedNanos, current.version) {
+			entry = saved
 		}
 	}
 	if !before.Equal(entry) {
@@ -188,8 +198,6 @@ func (r *resolver) setEntry(entry manifest.Entry, current, previousParent direct
 	return r.resolveDirectory(entry.Path, current, r.findChildView(previousParent, name))
 }
 
-// isRevert reports whether entry brings back the base's content after another one was saved.
-// That is a change, so it keeps its own modification time.
-func (r *resolver) isRevert(base, entry manifest.Entry) bool {
-	return r.saved != nil && base.ModifiedNanos != entry.ModifiedNanos && !r.saved.Get(entry.Path).HasSameContent(entry)
+func (r *resolver) getSaved(path string) manifest.Entry {
+	return cmp.Or(r.saved, &r.base).Get(path)
 }

@@ -9,15 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/metrics"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/progress"
+	"github.com/quillfern/snapws/internal/platform/retry"
 )
 
 // busyTimeout is how long an operation is retried, after its first attempt, before it fails as busy.
@@ -39,6 +39,9 @@ type ScannerConfig struct {
 	Base Base
 	// IsUpper is set if Root is the upper directory of an overlay on Base.
 	IsUpper bool
+	// ProbeDirectory is where Watch tests the kernel. No run may see it, and its mount must be attached:
+	// before Linux 6.15, an overlay takes no layer from a detached mount, such as Root's. Without it Watch does nothing.
+	ProbeDirectory string
 }
 
 // Scanner captures one directory, repeatedly.
@@ -48,7 +51,8 @@ type ScannerConfig struct {
 // first pass to its visit in the second, so all of them had those versions at the
 // instant between the passes. A write through an open descriptor or mapping can
 // escape the timestamps, so a file that is open for writing is never taken from
-// the stat cache, and makes the capture busy if it has changed.
+// the stat cache, and makes the capture busy if it has changed. Where even the
+// first write through a new mapping can escape them, every pass hashes every file.
 type Scanner struct {
 	ScannerConfig
 	baseTree     manifest.Tree
@@ -56,16 +60,28 @@ type Scanner struct {
 	resolveFlags uint64
 	device       uint64
 	isMultigrain bool
+	// tracksMappedWrites is false if the stat cache cannot be trusted.
+	tracksMappedWrites bool
 	// mayChangeModes lets an unprivileged executor read its own files that deny reading.
 	mayChangeModes bool
 	hashedBytes    atomic.Int64
 
 	// mutex guards the remaining fields and temporary mode changes.
 	mutex sync.Mutex
-	cache map[fileVersion][]chunk.Hash
+	cache map[fileVersion]cachedFile
 	// previousTree is the tree of the last capture, or the base's. previousRoot has its nodes, if IsUpper is set.
 	previousTree manifest.Tree
 	previousRoot *node
+	// nodeCount is that of the last complete pass.
+	nodeCount int64
+	// watcher is nil until Watch has use for one.
+	watcher *watcher
+}
+
+// cachedFile is what a pass read from a file.
+type cachedFile struct {
+	chunks     []chunk.Hash
+	attributes unsavedAttributes
 }
 
 // NewScanner returns a Scanner with an empty stat cache.
@@ -74,7 +90,8 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 	if err := unix.Fstat(config.Root, &stat); err != nil {
 		return nil, os.NewSyscallError("fstat", err)
 	}
-	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion][]chunk.Hash{}}
+	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion]cachedFile{}}
+	s.tracksMappedWrites = config.Base == nil || tracksMappedWrites(config.Root)
 	if config.Base != nil {
 		s.baseTree, s.resolveFlags, s.mayChangeModes = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0
 	}
@@ -84,17 +101,12 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 	return s, nil
 }
 
-// CaptureDirectory captures a directory for an import, with the caller's permissions.
+// CaptureDirectory captures the directory that the caller sees at an absolute path, with the caller's permissions.
 // Files that are open for writing are captured as they are.
 func CaptureDirectory(ctx context.Context, directory string, caller Credentials) (*Capture, error) {
-	var root int
-	err := caller.run(func() (err error) {
-		// The thread keeps CAP_SYS_PTRACE, so a link in /proc would lead the caller into any process's directories.
-		root, err = unix.Openat2(unix.AT_FDCWD, directory, &unix.OpenHow{Flags: directoryFlags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
-		return err
-	})
+	root, err := caller.OpenDirectory(directory, directoryFlags)
 	if err != nil {
-		return nil, NewPathError("open directory", directory, err)
+		return nil, err
 	}
 	defer unix.Close(root)
 	scanner, err := NewScanner(ScannerConfig{Root: root})
@@ -108,20 +120,17 @@ func CaptureDirectory(ctx context.Context, directory string, caller Credentials)
 
 // RetryWhileBusy repeats operation for a short time while it fails as busy.
 func RetryWhileBusy(ctx context.Context, operation func() error) error {
-	policy := backoff.NewExponentialBackOff()
-	policy.InitialInterval, policy.Multiplier = 2*time.Millisecond, 2
 	var deadline time.Time
-	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+	return retry.Policy{InitialDelay: 2 * time.Millisecond, MaxDelay: busyTimeout}.RunAttempts(ctx, func() error {
 		err := operation()
 		if deadline.IsZero() {
 			deadline = time.Now().Add(busyTimeout)
 		}
 		if !apierror.HasCode(err, apierror.Busy) || time.Until(deadline) < busyTimeout/3 {
-			err = backoff.Permanent(err)
+			err = retry.MarkPermanent(err)
 		}
-		return struct{}{}, err
-	}, backoff.WithBackOff(policy))
-	return err
+		return err
+	})
 }
 
 // Capture implements Mount.Capture.
@@ -161,16 +170,16 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		tree, err := r.resolveRoot(root, s.previousRoot)
 		return r, tree, err
 	}
-	root, isHashed, err := s.walk(w, options, nil, maxUncheckedHashBytes)
+	root, isHashed, err := s.walk(w, options, s.previousRoot, maxUncheckedHashBytes)
 	if err == nil && !isHashed {
 		if _, _, err = resolve(root); err == nil {
 			root, _, err = s.walk(w, options, root, math.MaxInt64)
 		}
 	}
+	first := root
 	if err == nil && !options.SinglePass {
-		first := root
 		if root, _, err = s.walk(w, options, first, math.MaxInt64); err == nil {
-			if path, found := findDifference(first, root, options.AllowOpenFiles); found {
+			if path, found := options.findSelectedDifference(first, root, ""); found {
 				err = changedError{path}
 			}
 		}
@@ -180,7 +189,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	}
 	resolver, tree, err := resolve(root)
 	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
-		err = s.checkClosed(w, root, tree, options.Saved)
+		err = s.checkClosed(w, first, root, tree, options)
 	}
 	if err != nil {
 		return nil, err
@@ -192,16 +201,24 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 	if err != nil {
 		return nil, os.NewSyscallError("fcntl", err)
 	}
-	return &Capture{Tree: tree, Skipped: resolver.skipped, scanner: s, root: root, directory: os.NewFile(uintptr(directory), "capture")}, nil
+	return &Capture{
+		Tree: tree, Skipped: addFlattened(resolver.skipped, root), Selection: options.Selection,
+		scanner: s, root: root, views: new(sync.Map), directory: os.NewFile(uintptr(directory), "capture"),
+	}, nil
 }
 
 // walk makes one pass and updates the stat cache, also from a pass that failed. isHashed says that hashBudget sufficed.
 func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashBudget int64) (root *node, isHashed bool, err error) {
 	pass := walker{Scanner: s, workers: w, options: options}
 	pass.hashBudget.Store(hashBudget)
+	if s.watcher != nil {
+		s.watcher.readEvents()
+	}
 	root = &node{}
-	err = pass.walkNode(s.Root, ".", "", root, previous)
-	isStale := err == nil && int64(len(s.cache)) > 2*pass.nodeCount.Load()
+	if err = pass.walkNode(s.Root, ".", "", root, previous); err == nil {
+		s.nodeCount = pass.nodeCount.Load()
+	}
+	isStale := err == nil && int64(len(s.cache)) > 2*s.nodeCount
 	if isStale {
 		clear(s.cache)
 	}
@@ -210,34 +227,47 @@ func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashB
 }
 
 func (s *Scanner) addToCache(n *node, includeCached bool) {
+	if n.watch != nil && !includeCached {
+		return
+	}
 	if n.isCacheable || n.isCached && includeCached {
-		s.cache[n.version] = n.chunks
+		s.cache[n.version] = cachedFile{n.chunks, n.attributes}
 	}
 	for index := range n.children {
 		s.addToCache(&n.children[index], includeCached)
 	}
 }
 
-// checkClosed returns busy if a file of tree that differs from saved is open for writing.
-func (s *Scanner) checkClosed(w *workers, root *node, tree manifest.Tree, saved *manifest.Tree) error {
+// checkClosed returns busy if a selected file of tree that differs from options.Saved is open for writing. first and root are the two passes.
+func (s *Scanner) checkClosed(w *workers, first, root *node, tree manifest.Tree, options CaptureOptions) error {
+	saved := options.Saved
 	if saved == nil {
 		saved = &s.baseTree
 	}
 	var paths []string
 	for before, after := range manifest.Diff(*saved, tree) {
-		if after.Kind == manifest.File && !before.HasSameContent(after) {
+		if after.Kind == manifest.File && !before.HasSameContent(after) && (options.Selection == nil || options.Selection.Contains(after.Path)) {
 			paths = append(paths, after.Path)
 		}
 	}
 	return w.forEach(len(paths), func(index int) error {
 		n := root.findDescendant(paths[index])
-		if !n.hasLocalData() {
+		if !n.hasLocalData() || n.watch != nil {
 			return nil
+		}
+		// A file that was closed when this capture hashed it needs no second check.
+		if hashed := first.findDescendant(paths[index]); n.isCached && hashed.isCacheable && hashed.watch == nil {
+			return nil
+		}
+		if n.openCheckErr != nil {
+			return apierror.New(apierror.PermissionDenied, "cannot tell whether %q is open for writing: %w; --allow-open-files saves it as it is",
+				paths[index], n.openCheckErr)
 		}
 		isOpen := n.isOpen
 		// A cached file had this content while it was closed, so a failure to open it now does no harm.
 		if file, err := openAt(s.Root, paths[index], fileFlags, s.resolveFlags); err == nil {
-			isOpen = isOpen || isOpenForWriting(file)
+			isOpenNow, _ := CheckOpenForWriting(file, n.version.inode)
+			isOpen = isOpen || isOpenNow
 			unix.Close(file)
 		}
 		if isOpen {

@@ -8,23 +8,35 @@ package snapshot
 
 import (
 	"context"
+	"os"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-// Base is a generation whose chunks are in the cache. Its methods are safe for concurrent use.
+// Segments are the files from which the kernel reads chunks.
+type Segments interface {
+	// LocateChunkFile returns the position of a chunk. Chunks start at
+	// multiples of 4096 and are padded with zeros. A segment's path is never reused.
+	LocateChunkFile(hash chunk.Hash) (segmentPath string, offset int64, ok bool)
+	// OpenSegment opens a segment. The file of an incomplete one is virtual, and its reads wait for missing chunks.
+	OpenSegment(segmentPath string) (_ *os.File, isVirtual bool, _ error)
+	// GetDeviceServer returns the process that shows the virtual files, or zero if every segment is complete.
+	GetDeviceServer() id.Segment
+}
+
+// Base is a generation whose chunks have positions in the cache. Its methods are safe for concurrent use.
 type Base interface {
+	Segments
 	WorkspaceID() id.Workspace
 	Tree() manifest.Tree
 	// FindTree returns another manifest of the workspace, if it is still cached.
 	FindTree(digest manifest.Digest) (manifest.Tree, bool)
 	// ReadChunk returns the verified content of a chunk, and fetches it if necessary.
 	ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error)
-	// LocateChunkFile returns the position of a local chunk. Chunks start at
-	// multiples of 4096 and are padded with zeros. A segment's path is never reused.
-	LocateChunkFile(hash chunk.Hash) (segmentPath string, offset int64, ok bool)
+	// HandOverMount is told the descriptor of a mount that is about to end, whose readahead may still wait for chunks.
+	HandOverMount(descriptor int)
 	// HasSegmentFile reports whether a new mount of this base may read from the segment.
 	HasSegmentFile(segmentPath string) bool
 	// MarkRemounted reports that a recovered mount no longer reads from the segments of its first mount.
@@ -40,10 +52,21 @@ type Spec struct {
 	// Target is an absolute path without symbolic links (see ResolvePath). It must be absent or an empty directory.
 	Target string
 	// Base must stay open until Unmount succeeds.
-	Base           Base
-	ReadOnly, Lazy bool
+	Base     Base
+	ReadOnly bool
+	// HasDeadLower marks a lazy mount of the previous release, whose lower layer ended with its executor. Recover replaces it.
+	HasDeadLower bool
 	// UID and GID own every file. The root has mode 0700, which keeps other users out.
 	UID, GID uint32
+	// SizeLimit bounds the bytes that the run may write, unless it is 0. It needs a backend whose PrepareSizeLimits succeeds.
+	SizeLimit int64
+	// TracksFiles makes Capture.FindFileOrigin recognize the files of Base. It costs a copy one statx call for each.
+	TracksFiles bool
+	// IsUpdatable prepares the mount for OpenUpdater. ExemptBytes is what its updates have added, beyond SizeLimit.
+	IsUpdatable bool
+	ExemptBytes int64
+	// BeforeCopy, if set, is told the empty directory that a backend fills and then renames to Target. Unlike a mount, that shows in every namespace.
+	BeforeCopy func(directory string)
 	// Caller must be permitted to use Target.
 	Caller Credentials
 
@@ -62,8 +85,13 @@ type Spec struct {
 // Backend creates mounts. The caller serializes the calls that concern one target.
 type Backend interface {
 	Name() string
-	// Prepare does in advance what a Mount of tree can do without its chunks. It is optional.
-	Prepare(workspaceID id.Workspace, tree manifest.Tree)
+	// Prepare does in advance what the mounts of base share. It is optional.
+	Prepare(base Base)
+	// PrepareSizeLimits returns why Spec.SizeLimit cannot be enforced. Otherwise it makes mounts with defaultSizeLimit fast.
+	PrepareSizeLimits(defaultSizeLimit int64) error
+	// GuardAllocation calls allocate, which takes byteCount bytes of the data directory's file system.
+	// It returns ENOSPC instead if that could cost a run the writes that were already accepted.
+	GuardAllocation(byteCount int64, allocate func() error) error
 	// Mount publishes the snapshot atomically. A failure leaves nothing at the target.
 	Mount(ctx context.Context, spec Spec) (Mount, error)
 	// Recover resumes a mount of an earlier process, with its changes, also after
@@ -85,6 +113,8 @@ type Backend interface {
 type Mount interface {
 	// Capture returns the content that the mount had at one instant (I6), or busy.
 	Capture(ctx context.Context, options CaptureOptions) (*Capture, error)
+	// OpenUpdater returns what changes the files in place, if Spec.IsUpdatable. The caller closes it before Unmount.
+	OpenUpdater() (*Updater, error)
 	// Unmount ends the mount, or returns busy while a process or sandbox uses it.
 	// Unless check is nil, it is called, possibly twice, with the content after
 	// writers were shut out, and its error leaves the mount in place. Unmount closes that capture.
@@ -104,9 +134,11 @@ type CaptureOptions struct {
 	// SinglePass gives up atomicity, so that a running writer does not make the
 	// capture busy. The result is fit for display, not for a commit.
 	SinglePass bool
+	// Selection, unless it is nil, limits atomicity and the check for open files to some paths.
+	Selection Selection
 }
 
-// Skipped is a path that a capture left out.
+// Skipped is a path that a capture left out, wholly or in part.
 type Skipped struct {
 	Path, Reason string
 }

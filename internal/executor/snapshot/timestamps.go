@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -10,7 +12,7 @@ import (
 )
 
 // fileVersion changes with every modification of a file, provided that
-// waitUntilSettled was called for it and that nobody had the file open for writing.
+// waitForNewerChangeTime was called for it and that nobody had the file open for writing.
 type fileVersion struct {
 	device, inode               uint64
 	mode                        uint32
@@ -51,9 +53,9 @@ func hasMultigrainTimestamps(descriptor int) bool {
 	return false
 }
 
-// waitUntilSettled returns once any further change would get a ctime other than
+// waitForNewerChangeTime returns once any further change would get a ctime other than
 // changedNanos. Content that is read afterwards is therefore identified by its fileVersion.
-func waitUntilSettled(changedNanos int64, isMultigrain bool) {
+func waitForNewerChangeTime(changedNanos int64, isMultigrain bool) {
 	granularity := time.Nanosecond
 	if changedNanos%int64(time.Second) == 0 {
 		granularity = time.Second
@@ -72,12 +74,39 @@ func waitUntilSettled(changedNanos int64, isMultigrain bool) {
 	}
 }
 
-// isOpenForWriting reports whether any process has the file open or mapped for writing.
-// It reports false where leases are not available.
-func isOpenForWriting(descriptor int) bool {
-	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file also ends the lease.
+// tracksMappedWrites reports whether the first write through each new shared mapping changes
+// a timestamp in the file system of directory. On tmpfs it does not if the page was read first.
+func tracksMappedWrites(directory int) bool {
+	var fileSystem unix.Statfs_t
+	_ = unix.Fstatfs(directory, &fileSystem) // A type that cannot be read is tested.
+	switch fileSystem.Type {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
+		return true
+	case unix.TMPFS_MAGIC:
+		return false
 	}
-	return err == unix.EAGAIN //nolint:errorlint // FcntlInt returns a bare errno.
+	// The test file is beside the directory, where no run sees it.
+	name := "../.snapws-probe-" + rand.Text()
+	file, err := openAt(directory, name, unix.O_RDWR|unix.O_CREAT|unix.O_EXCL, unix.RESOLVE_NO_XDEV)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(file)
+	if unix.Unlinkat(directory, name, 0) != nil {
+		return false
+	}
+	const oldSeconds = 1 << 30
+	if _, err := unix.Write(file, []byte{1}); err != nil {
+		return false
+	}
+	mapping, err := unix.Mmap(file, 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return false
+	}
+	// System calls read the mapping and then write to it, so that a full disk gives an error instead of SIGBUS.
+	_, readErr := unix.Pwrite(file, mapping, 1)
+	resetErr := unix.Futimes(file, []unix.Timeval{{Sec: oldSeconds}, {Sec: oldSeconds}})
+	_, writeErr := unix.Pread(file, mapping, 1)
+	var stat unix.Stat_t
+	return errors.Join(readErr, resetErr, writeErr, unix.Munmap(mapping), unix.Fstat(file, &stat)) == nil && stat.Mtim.Sec != oldSeconds
 }

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
 // node is what one pass saw at a path.
@@ -28,10 +28,17 @@ type node struct {
 	children []node
 	// isOpen marks a file that was open for writing when it was hashed.
 	isOpen bool
+	// openCheckErr says why isOpen is unknown.
+	openCheckErr error
 	// isCached marks a file whose chunks came from the stat cache.
 	isCached bool
 	// isCacheable marks a file that was just hashed, and whose version identifies that content.
 	isCacheable bool
+	// hasSeveralLinks is never set for a directory.
+	hasSeveralLinks bool
+	attributes      unsavedAttributes
+	// watch is set by Scanner.Watch. Later passes copy the node, and share its descendants, while it is valid.
+	watch *watch
 
 	// The remaining fields are the overlayfs attributes of an upper directory.
 	redirect             string
@@ -71,6 +78,14 @@ type walker struct {
 	byteCount atomic.Int64
 	// hashBudget counts down the bytes that the pass may hash. Once it is negative, files get zero hashes.
 	hashBudget atomic.Int64
+	// skipsIgnored leaves the nodes outside options.Selection empty.
+	skipsIgnored bool
+}
+
+// reuseNode fills n from previous, which has a valid watch.
+func (w *walker) reuseNode(n, previous *node) {
+	*n = *previous
+	w.nodeCount.Add(n.watch.descendantCount)
 }
 
 // walkNode fills n with what is at name in parent. previous is the same path in the preceding pass, or nil.
@@ -84,7 +99,7 @@ func (w *walker) walkNode(parent int, name, path string, n, previous *node) erro
 		return apierror.New(apierror.Busy, "another file system is mounted at %q", path)
 	case isErrno && !w.isReplacementError(errno):
 		return NewPathError("read", path, errno)
-	case w.options.SinglePass && path != "":
+	case w.options.SinglePass && path != "", w.options.isIgnored(path):
 		*n = node{name: n.name, skipReason: "changed while it was read"}
 		return nil
 	default:
@@ -117,24 +132,32 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 	case len(path) > manifest.MaxPathBytes:
 		return manifest.ValidatePath(path)
 	}
-	n.version = newFileVersion(&stat)
+	n.version, n.hasSeveralLinks = newFileVersion(&stat), stat.Nlink > 1 && fileType != unix.S_IFDIR
+	if previous != nil && previous.watch.isValid() && previous.version == n.version {
+		w.reuseNode(n, previous)
+		return nil
+	}
 	if fileType == unix.S_IFREG {
 		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil {
 			return err
 		}
-		if n.chunks, n.isCached = w.cache[n.version]; n.isCached {
-			n.kind = manifest.File
+		if cached, ok := w.cache[n.version]; ok && w.tracksMappedWrites {
+			n.kind, n.isCached, n.chunks, n.attributes = manifest.File, true, cached.chunks, cached.attributes
+			return nil
+		}
+		if w.isBackground && !isQuiescent(n.version) {
+			n.skipReason = reasonBeingWritten
 			return nil
 		}
 	}
-	waitUntilSettled(n.version.changedNanos, w.isMultigrain && stat.Dev == w.device)
+	waitForNewerChangeTime(n.version.changedNanos, w.isMultigrain && stat.Dev == w.device)
 	switch fileType {
 	case unix.S_IFDIR:
 		n.kind = manifest.Directory
 		return w.withOpenNode(parent, name, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n, previous) })
 	case unix.S_IFREG:
 		n.kind = manifest.File
-		return w.withOpenNode(parent, name, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, n) })
+		return w.withOpenNode(parent, name, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, path, n) })
 	case unix.S_IFLNK:
 		n.kind = manifest.Symlink
 		return readLink(parent, name, n)
@@ -178,6 +201,7 @@ func (w *walker) readDirectory(directory int, path string, n, previous *node) er
 	isUnchanged := previous != nil && previous.version == n.version && n.version.changedNanos != 0
 	if isUnchanged {
 		n.children, n.redirect, n.isOpaque = make([]node, len(previous.children)), previous.redirect, previous.isOpaque
+		n.attributes = previous.attributes
 		for index := range n.children {
 			n.children[index].name = previous.children[index].name
 		}
@@ -191,8 +215,15 @@ func (w *walker) readDirectory(directory int, path string, n, previous *node) er
 	prefix := manifest.GetPrefix(path)
 	return w.forEach(len(n.children), func(index int) error {
 		child, previousChild := &n.children[index], (*node)(nil)
-		if isUnchanged {
-			previousChild = &previous.children[index]
+		if w.skipsIgnored && w.options.isIgnored(prefix+child.name) {
+			return nil
+		} else if isUnchanged {
+			if previousChild = &previous.children[index]; previousChild.watch.isValid() {
+				w.reuseNode(child, previousChild)
+				return nil
+			}
+		} else if previous != nil {
+			previousChild = previous.findChild(child.name)
 		}
 		return w.walkNode(directory, child.name, prefix+child.name, child, previousChild)
 	})
@@ -207,10 +238,16 @@ func (w *walker) listDirectory(directory int, n *node) error {
 	for index, name := range names {
 		n.children[index].name = name
 	}
+	if n.attributes, err = readUnsavedAttributes(directory, w.IsUpper); err != nil {
+		return err
+	}
 	return w.readOverlayAttributes(directory, n)
 }
 
-func (w *walker) readFile(file int, n *node) error {
+func (w *walker) readFile(file int, path string, n *node) (err error) {
+	if n.attributes, err = readUnsavedAttributes(file, w.IsUpper); err != nil {
+		return err
+	}
 	if err := w.readOverlayAttributes(file, n); err != nil || n.isMetacopy {
 		return err
 	}
@@ -221,13 +258,16 @@ func (w *walker) readFile(file int, n *node) error {
 	} else if stat.Ino != n.version.inode || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return unix.ENOENT
 	}
-	n.isOpen = isOpenForWriting(file)
+	if n.isOpen, n.openCheckErr = CheckOpenForWriting(file, stat.Ino); n.isOpen && w.isBackground {
+		*n = node{name: n.name, skipReason: reasonBeingWritten}
+		return nil
+	}
 	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
-	if n.chunks = entry.Chunks; w.hashBudget.Add(-entry.Size) < 0 {
+	if n.chunks = entry.Chunks; n.isOpen && w.options.isIgnored(path) || w.hashBudget.Add(-entry.Size) < 0 {
 		return nil
 	}
 	var isTruncated atomic.Bool
-	err := w.forEach(len(entry.Chunks), func(index int) error {
+	err = w.forEach(len(entry.Chunks), func(index int) error {
 		buffer := chunkBuffers.Get().(*[chunk.MaxSize]byte)
 		defer chunkBuffers.Put(buffer)
 		data := buffer[:entry.GetChunk(index).Size]
@@ -244,7 +284,9 @@ func (w *walker) readFile(file int, n *node) error {
 	if err == nil && isTruncated.Load() {
 		return io.ErrUnexpectedEOF
 	}
-	n.isCacheable = err == nil && !n.isOpen && n.version.changedNanos != 0
+	// An import's cache serves only its second pass, and an import takes open files as they are.
+	isClosed := !n.isOpen && (n.openCheckErr == nil || w.Base == nil)
+	n.isCacheable = err == nil && isClosed && n.version.changedNanos != 0
 	return err
 }
 
@@ -291,6 +333,9 @@ func (w *walker) readOverlayAttributes(descriptor int, n *node) error {
 
 // findDifference returns a path at which two passes disagree.
 func findDifference(first, second *node, allowOpenFiles bool) (path string, found bool) {
+	if first.watch != nil && first.watch == second.watch {
+		return "", false
+	}
 	if allowOpenFiles && (first.isOpen || second.isOpen) && first.version.inode == second.version.inode {
 		return "", false
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/format/chunk"
 )
 
 const (
@@ -27,15 +27,26 @@ type workers struct {
 	credentials Credentials
 	start       time.Time
 	idleCount   atomic.Int32
+	// isBackground marks work that no caller waits for.
+	isBackground bool
 }
 
 // runWorkers calls function, and gives it and every worker the credentials.
 func runWorkers(ctx context.Context, credentials Credentials, function func(*workers) error) error {
-	w := &workers{credentials: credentials, start: time.Now()}
+	return (&workers{credentials: credentials}).runFunction(ctx, min(runtime.GOMAXPROCS(0), maxWorkerCount), function)
+}
+
+// runBackgroundWorkers is runWorkers with the executor's credentials, on a quarter of the processors.
+func runBackgroundWorkers(ctx context.Context, function func(*workers) error) error {
+	return (&workers{isBackground: true}).runFunction(ctx, max(1, min(runtime.GOMAXPROCS(0), maxWorkerCount)/4), function)
+}
+
+func (w *workers) runFunction(ctx context.Context, workerCount int, function func(*workers) error) error {
+	w.start = time.Now()
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	defer w.cancel(nil)
-	w.idleCount.Store(int32(min(runtime.GOMAXPROCS(0), maxWorkerCount) - 1))
-	return credentials.run(func() error { return function(w) })
+	w.idleCount.Store(int32(workerCount - 1))
+	return w.credentials.run(func() error { return function(w) })
 }
 
 // forEach calls function for each index below count, and returns when all calls have.

@@ -4,12 +4,13 @@ import (
 	"context"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
 // Creating a file holds its directory's lock. Beyond maxDirectoryWorkers, workers only spin on that lock
@@ -27,6 +28,8 @@ type writer struct {
 	layer Layer
 	// needsChown is false if new files already get the right owner.
 	needsChown bool
+	// onStaged, if set, is called with each finished file and directory of an Update, all of whose content comes from spec.ReadChunk.
+	onStaged func(descriptor int)
 
 	mutex    sync.Mutex
 	segments map[string]*os.File
@@ -49,7 +52,7 @@ func (s *Scanner) Populate(ctx context.Context, spec Spec) error {
 	if err := w.writeRoot(ctx, s.Root); err != nil {
 		return err
 	}
-	waitUntilSettled(w.maxChangedNanos, s.isMultigrain)
+	waitForNewerChangeTime(w.maxChangedNanos, s.isMultigrain)
 	return nil
 }
 
@@ -65,15 +68,26 @@ func (w *writer) writeRoot(ctx context.Context, root int) error {
 	}
 	w.layer, _ = NewLayer(w.from, tree)
 	w.segments = map[string]*os.File{}
-	defer func() {
-		for _, segment := range w.segments {
-			segment.Close()
-		}
-	}()
-	return runWorkers(ctx, Credentials{}, func(pool *workers) error {
+	defer w.closeSegments()
+	start := time.Now()
+	if err := runWorkers(ctx, Credentials{}, func(pool *workers) error {
 		w.workers = pool
 		return w.writeChildren(root, "")
-	})
+	}); err != nil {
+		return err
+	}
+	return w.showGitIndexes(ctx, root, tree, time.Since(start))
+}
+
+func (w *writer) closeSegments() {
+	for _, segment := range w.segments {
+		segment.Close()
+	}
+}
+
+// isChanged reports whether the content of entry comes from spec.ReadChunk.
+func (w *writer) isChanged(entry manifest.Entry) bool {
+	return w.onStaged != nil || len(w.spec.Changes) > 0 && !w.spec.Base.Tree().Get(entry.Path).HasSameContent(entry)
 }
 
 func (w *writer) writeChildren(directory int, path string) error {
@@ -84,7 +98,8 @@ func (w *writer) writeChildren(directory int, path string) error {
 		}
 	}
 	return w.forEachLimited(len(entries), workerLimit, func(index int) error {
-		err := w.writeEntry(directory, entries[index])
+		_, name := manifest.SplitPath(entries[index].Path)
+		err := w.writeEntry(directory, name, entries[index])
 		if errno, ok := err.(unix.Errno); ok { //nolint:errorlint // A wrapped errno already names its path.
 			return NewPathError("write", entries[index].Path, errno)
 		}
@@ -92,10 +107,12 @@ func (w *writer) writeChildren(directory int, path string) error {
 	})
 }
 
-func (w *writer) writeEntry(parent int, entry manifest.Entry) error {
-	_, name := manifest.SplitPath(entry.Path)
+func (w *writer) writeEntry(parent int, name string, entry manifest.Entry) error {
 	before := w.from.Get(entry.Path)
 	keepsDirectory := before.Kind == manifest.Directory && entry.Kind == manifest.Directory
+	if before.Exists() && !keepsDirectory && before.HasSameContent(entry) {
+		return setModifiedTime(parent, name, entry)
+	}
 	if before.Exists() && !keepsDirectory {
 		if err := RemoveTree(parent, name); err != nil {
 			return err
@@ -136,7 +153,13 @@ func (w *writer) writeDirectory(parent int, name string, entry manifest.Entry) e
 	if err := w.writeChildren(directory, entry.Path); err != nil {
 		return err
 	}
-	return unix.Fchmod(directory, entry.Mode)
+	if w.onStaged != nil {
+		w.onStaged(directory)
+	}
+	if err := unix.Fchmod(directory, entry.Mode); err != nil || entry.ModifiedNanos == 0 {
+		return err
+	}
+	return setModifiedTime(parent, name, entry)
 }
 
 func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error {
@@ -145,7 +168,7 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 		return err
 	}
 	defer unix.Close(file)
-	isChanged := len(w.spec.Changes) > 0 && !w.spec.Base.Tree().Get(entry.Path).HasSameContent(entry)
+	isChanged := w.isChanged(entry)
 	for index, ref := range entry.AllChunks() {
 		if w.ctx.Err() != nil {
 			return context.Cause(w.ctx)
@@ -163,7 +186,7 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 	if err := unix.Fchmod(file, entry.Mode); err != nil { // A change of owner would clear the set-user-ID bit.
 		return err
 	}
-	if err := setModifiedTime(parent, name, entry); err != nil || w.scanner == nil {
+	if err := setModifiedTime(parent, name, entry); err != nil {
 		return err
 	}
 	var stat unix.Stat_t
@@ -171,14 +194,27 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 		return err
 	}
 	version := newFileVersion(&stat)
+	if !recentFiles.addUnlessAmbiguous(entry, version) {
+		// The open descriptor keeps the file system from giving the next file the same inode number.
+		if err := unix.Unlinkat(parent, name, 0); err != nil {
+			return err
+		}
+		return w.writeFile(parent, name, entry)
+	}
+	if w.onStaged != nil {
+		w.onStaged(file)
+	}
+	if w.scanner == nil {
+		return nil
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.scanner.cache[version], w.maxChangedNanos = entry.Chunks, max(w.maxChangedNanos, version.changedNanos)
+	w.scanner.cache[version], w.maxChangedNanos = cachedFile{chunks: entry.Chunks}, max(w.maxChangedNanos, version.changedNanos)
 	return nil
 }
 
-// copyFromSegment copies a chunk inside the kernel. It fails for a chunk that is
-// not local or a segment on another file system, and copyFromReader reports any real error.
+// copyFromSegment verifies a chunk and copies it inside the kernel, as a reflink where possible. It fails for a chunk
+// that is damaged or not local, or a segment on another file system, and copyFromReader reports any real error.
 func (w *writer) copyFromSegment(file, index int, ref chunk.Ref) bool {
 	path, sourceOffset, ok := w.spec.Base.LocateChunkFile(ref.Hash)
 	if !ok {
@@ -191,6 +227,11 @@ func (w *writer) copyFromSegment(file, index int, ref chunk.Ref) bool {
 		w.segments[path] = segment
 	}
 	w.mutex.Unlock()
+	buffer := chunkBuffers.Get().(*[chunk.MaxSize]byte)
+	defer chunkBuffers.Put(buffer)
+	if _, err := segment.ReadAt(buffer[:ref.Size], sourceOffset); err != nil || chunk.Verify(ref.Hash, buffer[:ref.Size]) != nil {
+		return false
+	}
 	offset := int64(index) * chunk.MaxSize
 	length, _ := unix.CopyFileRange(int(segment.Fd()), &sourceOffset, file, &offset, ref.Size, 0)
 	return length == ref.Size

@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -21,20 +23,26 @@ import (
 type CaptureFunc func(context.Context) (*snapshot.Capture, error)
 
 // Commit saves the mount's changes as one generation. The caller has resolved the pending commit.
-func (l *Ledger) Commit(ctx context.Context, request *pb.CommitRequest, capture CaptureFunc) (*pb.CommitResponse, error) {
+func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, capture CaptureFunc) (*pb.CommitResponse, error) {
+	if response, err := l.reportFork(request); response != nil || err != nil {
+		return response, err
+	}
 	key := request.GetRequestKey()
 	earlier := l.state.GetUnreported()
 	if key != "" && key != earlier.GetRequestKey() {
 		earlier = nil
 	}
 	refusal := apierror.FromProto(earlier.GetError())
-	willMerge := request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE && apierror.HasCode(refusal, apierror.Conflict)
-	if refusal != nil && !willMerge || key != "" && earlier.GetResponse() != nil {
-		return l.reportOutcome(earlier)
+	willMerge := (request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || l.hasMergeRules()) && apierror.HasCode(refusal, apierror.Conflict)
+	if refusal != nil && !willMerge && !l.hasGitConflict(refusal) || key != "" && earlier.GetResponse() != nil {
+		return l.reportOutcome(earlier, key)
 	}
 	if key != "" {
-		if response, err := l.store.GetResponse(l.mountID, key); response != nil || err != nil {
-			return response, err
+		if response, err := l.store.GetResponse(l.mountID, key); err != nil {
+			return nil, err
+		} else if response != nil {
+			response.Replayed = true
+			return response, nil
 		}
 	}
 	response, err := l.commitCapture(ctx, request, capture)
@@ -43,29 +51,47 @@ func (l *Ledger) Commit(ctx context.Context, request *pb.CommitRequest, capture 
 	case err != nil:
 		err = fmt.Errorf("the earlier commit was accepted as generation %d, but later changes are not saved: %w", earlier.GetResponse().GetGeneration(), err)
 	case !response.GetChanged():
-		return l.reportOutcome(earlier)
+		return l.reportOutcome(earlier, key)
 	}
 	return response, err
 }
 
-// reportOutcome returns the result of a commit that its own caller never received, once.
-func (l *Ledger) reportOutcome(outcome *pb.CommitOutcome) (*pb.CommitResponse, error) {
+// reportOutcome returns the result of a commit that its own caller never received, once. requestKey is that of the present call.
+func (l *CommitState) reportOutcome(outcome *pb.CommitOutcome, requestKey string) (*pb.CommitResponse, error) {
+	if outcome.GetResponse() != nil && requestKey != "" && requestKey == outcome.GetRequestKey() {
+		outcome.Response.Replayed = true
+	}
 	if err := l.update(mountstore.Update{State: l.newState()}, mountstore.Deferred); err != nil {
 		return nil, l.newUnknownError(err)
 	}
 	return outcome.GetResponse(), l.explainRefusal(apierror.FromProto(outcome.GetError()))
 }
 
-// commit is one call of Commit that has changes.
+// commit is one call of Commit that has changes. It decides what to send, and package state decides whether that is accepted.
+//
+// Invariants:
+//
+//   - Every attempt derives from one capture. changes is its difference from savedTree, without what is skipped or not selected.
+//   - Each write names a base: the last generation in which storage had the mount's version of the path, or else the one that a merge read.
+//     Storage refuses it if the path changed later, so no decision of the executor can overwrite a change that it has not seen (P3).
+//   - What must conflict beyond the written paths is a precondition, and every attempt has them all. A merge renews only those of Git directories.
+//   - A refusal changes neither the mount nor savedTree (I6). After acceptance, savedTree has the captured entries, not the merged ones.
 type commit struct {
-	*Ledger
+	*CommitState
 	request       *pb.CommitRequest
 	capture       *snapshot.Capture
 	changes       changeList
 	skipped       []*pb.SkippedPath
 	preconditions []*pb.Precondition
+	times         timePlan
 	uploader      *uploader
 	attemptCount  uint32
+	// scopes gives the reason for each precondition.
+	scopes              map[scope]string
+	replacedDirectories []string
+	// gitGroups maps the changed groups that merge as Git directories to those. gitPreconditions are the preconditions that they alone cause.
+	gitGroups        map[*pathrules.Group]string
+	gitPreconditions []*pb.Precondition
 }
 
 // proposal is what one attempt writes, and what its acceptance saves.
@@ -76,37 +102,46 @@ type proposal struct {
 	read       snapshot.ChunkReader
 }
 
-func (l *Ledger) commitCapture(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+func (l *CommitState) commitCapture(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
 	capture, err := captureMount(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer capture.Close()
-	c := &commit{Ledger: l, request: request, capture: capture, uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
+	c := &commit{CommitState: l, request: request, capture: capture, uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
 	if c.changes, c.skipped, err = l.findSavableChanges(ctx, capture); err != nil {
 		return nil, err
 	}
-	if len(c.changes) == 0 {
+	c.gitGroups = c.findGitGroups()
+	c.addDivergedParents()
+	if err := c.planTimes(ctx); err != nil {
+		return nil, err
+	}
+	if len(c.changes) == 0 && len(c.times.touches) == 0 {
 		return c.finishUnchanged(ctx, c.newVerbatimProposal())
 	}
 	// The copy backend cannot prevent the writes.
 	if l.record.GetReadOnly() {
-		return nil, apierror.New(apierror.PermissionDenied, "%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
+		return nil, apierror.New(apierror.PermissionDenied,
+			"%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
 			l.record.GetDirectory(), c.changes[0].GetPath())
 	}
-	if err := l.checkBase(c.changes); err != nil {
+	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, c.addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err
 	}
-	c.addDivergedParents()
-	c.addPreconditions()
-	c.addSources()
+	if err := l.recoverChangeSets(ctx, c.changes); err != nil {
+		return nil, err
+	}
+	c.adoptEarlyUploads()
 	defer func() {
 		if !l.HasPending() {
 			c.uploader.releaseStage()
 		}
 	}()
 	var response *pb.CommitResponse
-	if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {
+	if len(c.changes) == 0 {
+		response, err = c.commitTimes(ctx)
+	} else if !c.mayMerge() {
 		response, err = c.attempt(ctx, c.newVerbatimProposal(), request.GetReservationId())
 	} else {
 		response, err = c.mergeUntilAccepted(ctx)
@@ -119,7 +154,8 @@ func (c *commit) addDivergedParents() {
 	parents := map[string]bool{}
 	for change := range c.changes.all() {
 		for parent := range manifest.Ancestors(change.after.Path) {
-			if !change.after.Exists() || !c.saved[parent].diverged {
+			// The merge of a Git directory restores its directories itself.
+			if !change.after.Exists() || !c.saved[parent].diverged || c.isGitChange(change) && change.group.Contains(parent) {
 				break
 			}
 			if _, isChanged := c.changes.find(parent); !isChanged {
@@ -132,25 +168,6 @@ func (c *commit) addDivergedParents() {
 	}
 	if len(parents) > 0 {
 		slices.SortFunc(c.changes, func(a, b listedChange) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
-	}
-}
-
-// addPreconditions adds the caller's preconditions and one for each root of each changed atomic group.
-func (c *commit) addPreconditions() {
-	paths := map[string]bool{}
-	for _, path := range c.request.GetRequireUnchanged() {
-		paths[string(path)] = true
-	}
-	for change := range c.changes.all() {
-		for _, root := range change.group {
-			paths[root] = true
-		}
-	}
-	if c.request.GetRequireHead() || paths[""] {
-		paths = map[string]bool{"": true}
-	}
-	for _, path := range sortKeys(paths) {
-		c.preconditions = append(c.preconditions, &pb.Precondition{Path: []byte(path), BaseGeneration: c.record.GetGeneration()})
 	}
 }
 
@@ -201,7 +218,7 @@ func (c *commit) countMissingBytes(isMissing map[chunk.Hash]bool) (byteCount int
 func (c *commit) newVerbatimProposal() *proposal {
 	return &proposal{
 		writes: convertAll(c.changes.all(), func(change change) write {
-			return write{entry: change.after, baseGeneration: c.getBaseGeneration(change.after.Path)}
+			return write{entry: change.after, baseGeneration: c.getBaseGeneration(change.after.Path), replaced: c.findRebasedEntry(change.before)}
 		}),
 		savedPaths: convertAll(c.changes.all(), func(change change) *pb.SavedPath { return &pb.SavedPath{Entry: change.after.ToProto()} }),
 		read:       c.capture.ReadChunk,
@@ -229,8 +246,21 @@ func (c *commit) attempt(ctx context.Context, p *proposal, reservationID []byte)
 }
 
 func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []byte) (*pb.CommitResponse, error) {
-	payload, err := c.uploader.buildPayload(ctx, p.writes, p.read)
+	p, err := c.addTimes(p)
 	if err != nil {
+		return nil, err
+	}
+	var payload *pb.Payload
+	var pageBytes int
+	pending, buildSavedTree := &pb.PendingCommit{IsTimeOnly: len(c.changes) == 0}, sync.OnceValue(c.buildSavedTree)
+	if err := c.runSteps(
+		func() (err error) { payload, err = c.uploader.buildPayload(ctx, p.writes, p.read); return err },
+		func() (err error) {
+			pageBytes, err = c.addPendingPaths(pending, c.addDirectoryIDs(p.savedPaths))
+			return err
+		},
+		func() error { buildSavedTree(); return nil },
+	); err != nil {
 		return nil, err
 	}
 	command := c.storage.NewCommand()
@@ -238,11 +268,29 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
 		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: c.preconditions,
 		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
-		Provisional: c.request.GetProvisional() || c.request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE,
+		OutputInputs: c.times.outputInputs,
+		ChangeSetIds: c.listChangeSetIDs(c.changes), RebasedGeneration: c.GetRebased().GetGeneration(),
+		Provisional: c.request.GetProvisional() || len(c.changes) == 0 || c.mayMerge(),
 	}}
 	response := c.newResponse(p)
 	response.Changed, response.Attempts = true, c.attemptCount+1
-	return c.send(ctx, &pb.PendingCommit{Command: command, Response: response}, p.savedPaths, c.buildSavedTree)
+	pending.Command, pending.Response = command, response
+	return c.send(ctx, pending, pageBytes, buildSavedTree)
+}
+
+// runSteps runs steps that share only data which none of them writes, concurrently if the commit is large. It returns the first error in their order.
+func (c *commit) runSteps(steps ...func() error) error {
+	errs := make([]error, len(steps))
+	var group sync.WaitGroup
+	for index, step := range steps {
+		if len(c.changes) > manifest.MaxBatchChanges {
+			group.Go(func() { errs[index] = step() })
+		} else if err := step(); err != nil {
+			return err
+		}
+	}
+	group.Wait()
+	return cmp.Or(errs...)
 }
 
 // buildSavedTree returns savedTree with the changes applied, as an edit of the captured tree.
@@ -263,28 +311,27 @@ func (c *commit) buildSavedTree() manifest.Tree {
 
 func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
 	return &pb.CommitResponse{
-		Workspace: c.record.GetWorkspace().GetName(), Generation: cmp.Or(c.state.GetLastGeneration(), c.record.GetGeneration()),
+		Workspace: c.record.GetWorkspace().GetName(), Generation: max(c.state.GetLastGeneration(), uint64(c.GetShownGeneration())),
 		Attempts: c.attemptCount, Skipped: slices.Concat(c.skipped, p.skipped),
 	}
 }
 
 // finishUnchanged ends a commit that has nothing to write.
 func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
-	key := c.request.GetRequestKey()
+	key, response := c.request.GetRequestKey(), c.newResponse(p)
 	if key != "" && !c.record.GetReadOnly() {
-		// Another mount may have used the key.
-		result, err := c.lookUpRequest(ctx, &pb.Command{RequestKey: key, Operation: &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: c.workspaceID.Bytes()}}})
+		earlier, err := c.claimRequestKey(ctx, key, response.GetGeneration())
 		if err != nil {
 			return nil, c.explainRefusal(err)
-		} else if result != nil {
-			return c.newReplayedResponse(result), nil
+		} else if earlier != nil {
+			return c.newReplayedResponse(earlier), nil
 		}
 	}
-	response := c.newResponse(p)
 	if key == "" && len(c.changes) == 0 {
 		return response, nil
 	}
-	return response, c.update(mountstore.Update{State: c.state, SavedPaths: slices.Collect(p.savedPaths), RequestKey: key, Response: response}, mountstore.Synced)
+	savedPaths := slices.Collect(c.addDirectoryIDs(p.savedPaths))
+	return response, c.update(mountstore.Update{State: c.state, SavedPaths: savedPaths, RequestKey: key, Response: response}, mountstore.Synced)
 }
 
 // lookUpRequest returns the result that storage recorded under the command's request key, or nil. A refusal is an error.
@@ -297,7 +344,9 @@ func (w *Writer) lookUpRequest(ctx context.Context, command *pb.Command) (*pb.Re
 }
 
 // Read calls a read method of any storage node.
-func Read[Request, Response any](ctx context.Context, w *Writer, method func(pbconnect.StorageServiceClient, context.Context, Request) (Response, error), request Request) (Response, error) {
+func Read[Request, Response any](
+	ctx context.Context, w *Writer, method func(pbconnect.StorageServiceClient, context.Context, Request) (Response, error), request Request,
+) (Response, error) {
 	return storageclient.Read(ctx, w.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (Response, error) {
 		return method(client, ctx, request)
 	})

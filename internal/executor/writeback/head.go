@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -24,6 +24,8 @@ type headEntry struct {
 	entry                             manifest.Entry
 	changedGeneration, readGeneration manifest.Generation
 	author                            string
+	labels                            map[string]string
+	replacedGeneration                manifest.Generation
 }
 
 // headReading is what a writer has learned about the head, from one or more responses.
@@ -35,7 +37,7 @@ type headReading struct {
 	index                           uint64
 }
 
-func (l *Ledger) newEntriesRequest(paths []string) *pb.ReadEntriesRequest {
+func (l *CommitState) newEntriesRequest(paths []string) *pb.ReadEntriesRequest {
 	request := &pb.ReadEntriesRequest{MinIndex: l.getMinIndex(), WorkspaceId: l.workspaceID.Bytes()}
 	for _, path := range paths {
 		request.Paths = append(request.Paths, []byte(path))
@@ -44,7 +46,7 @@ func (l *Ledger) newEntriesRequest(paths []string) *pb.ReadEntriesRequest {
 }
 
 // readHead reads the current entries of paths.
-func (l *Ledger) readHead(ctx context.Context, paths []string) (*headReading, error) {
+func (l *CommitState) readHead(ctx context.Context, paths []string) (*headReading, error) {
 	head := &headReading{entries: map[string]headEntry{}, chunks: map[chunk.Hash][]byte{}}
 	for page := range slices.Chunk(paths, MaxReservedPaths) {
 		request := l.newEntriesRequest(page)
@@ -70,7 +72,10 @@ func (h *headReading) add(response *pb.ReadEntriesResponse) error {
 		if err != nil {
 			return err
 		}
-		h.entries[entry.Path] = headEntry{entry: entry, changedGeneration: manifest.Generation(message.GetChangedGeneration()), readGeneration: h.lastGeneration, author: message.GetAuthor()}
+		h.entries[entry.Path] = headEntry{
+			entry: entry, changedGeneration: manifest.Generation(message.GetChangedGeneration()), readGeneration: h.lastGeneration, author: message.GetAuthor(),
+			replacedGeneration: manifest.Generation(message.GetReplacedGeneration()), labels: message.GetLabels(),
+		}
 	}
 	for _, inline := range response.GetInlineChunks() {
 		hash, data, err := chunk.DecodeVerified(inline.GetHash(), inline.GetData())
@@ -95,30 +100,44 @@ func (w *Writer) readChanges(ctx context.Context, request *pb.ReadManifestReques
 	})
 }
 
+// findChangeWithin returns path, unless changedPaths, which is sorted, lacks it and has a descendant. Then it returns the first one.
+func findChangeWithin(changedPaths []string, path string) string {
+	_, isChanged := slices.BinarySearch(changedPaths, path)
+	index, _ := slices.BinarySearch(changedPaths, manifest.GetPrefix(path))
+	if !isChanged && index < len(changedPaths) && manifest.IsWithin(changedPaths[index], path) {
+		return changedPaths[index]
+	}
+	return path
+}
+
 // newUnresolvedError describes the conflicts that a merger left. It fails if it cannot read who changed them.
 func (m *merger) newUnresolvedError(ctx context.Context, headGeneration manifest.Generation, mergeAdvice string) error {
 	paths := sortKeys(m.unresolved)
 	paths = paths[:min(len(paths), MaxReservedPaths)]
 	// A path below a deleted directory has no history of its own, so the directory stands for it.
-	blamed := make([]string, len(paths))
+	causingPaths := make([]string, len(paths))
+	var upstreamPaths []string
+	for c := range listContentChanges(m.savedTree, m.head).all() {
+		upstreamPaths = append(upstreamPaths, c.after.Path)
+	}
 	for index, path := range paths {
-		blamed[index] = path
+		causingPaths[index] = findChangeWithin(upstreamPaths, path)
 		for ancestor := range manifest.Ancestors(path) {
 			if ancestor != "" && m.savedTree.Get(ancestor).Kind == manifest.Directory && m.head.Get(ancestor).Kind != manifest.Directory {
-				blamed[index] = ancestor
+				causingPaths[index] = ancestor
 			}
 		}
 	}
-	head, err := m.readHead(ctx, slices.Compact(slices.Sorted(slices.Values(blamed))))
+	head, err := m.readHead(ctx, slices.Compact(slices.Sorted(slices.Values(causingPaths))))
 	if err != nil {
 		return err
 	}
 	conflicts := make([]*pb.Conflict, len(paths))
 	for index, path := range paths {
 		conflicts[index] = &pb.Conflict{Path: []byte(path), Generation: uint64(headGeneration)}
-		if head.entries[blamed[index]].changedGeneration != 0 {
-			entry := head.entries[blamed[index]]
-			conflicts[index].Generation, conflicts[index].Author = uint64(entry.changedGeneration), entry.author
+		if head.entries[causingPaths[index]].changedGeneration != 0 {
+			entry := head.entries[causingPaths[index]]
+			conflicts[index].Generation, conflicts[index].Author, conflicts[index].Labels = uint64(entry.changedGeneration), entry.author, entry.labels
 		}
 	}
 	return m.newConflictError(conflicts, m.unresolved, mergeAdvice)

@@ -5,18 +5,27 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
 // Import creates a workspace. create lacks the ID and the payload. With a nil captureContent the workspace is empty.
 func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, requestKey string, captureContent CaptureFunc) (*pb.CreateResponse, error) {
-	if captureContent == nil {
-		return w.publishTree(ctx, create, requestKey, manifest.Tree{}, nil, nil)
+	command := newCreateCommand(create, requestKey, createDescription)
+	var response *pb.CreateResponse
+	submit := func() (isPending bool, _ error) {
+		result, err := w.storage.Submit(ctx, command)
+		response = NewCreateResponse(result)
+		return false, err
 	}
-	if response, err := w.checkNewWorkspace(ctx, create, requestKey); response != nil || err != nil {
+	if captureContent == nil {
+		err := w.publishTree(ctx, create, manifest.Tree{}, nil, nil, submit)
+		return response, err
+	}
+	if response, err := w.checkNewWorkspace(ctx, command); response != nil || err != nil {
 		return response, err
 	}
 	capture, err := captureContent(ctx)
@@ -24,18 +33,25 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 		return nil, err
 	}
 	defer capture.Close()
-	response, err := w.publishTree(ctx, create, requestKey, capture.Tree, capture.ReadChunk, nil)
+	tree, locks, err := RemoveLockFiles(ctx, capture)
 	if err != nil {
 		return nil, err
 	}
-	response.Skipped = listSkipped(capture)
+	if err := w.publishTree(ctx, create, tree, capture.ReadChunk, nil, submit); err != nil {
+		return nil, err
+	}
+	response.Skipped = append(listSkipped(capture), locks...)
 	return response, nil
 }
 
 // CommitToFork saves the content of the mount as a new workspace. It needs no pin, so it works after the lease expired.
-func (l *Ledger) CommitToFork(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+	if response, err := l.reportFork(request); response != nil || err != nil {
+		return response, err
+	}
 	create := &pb.CreateWorkspace{Name: request.GetToFork(), Author: request.GetAuthor(), Message: request.GetMessage(), Rules: l.record.GetWorkspace().GetRules()}
-	if earlier, err := l.checkNewWorkspace(ctx, create, request.GetRequestKey()); err != nil {
+	command := newCreateCommand(create, request.GetRequestKey(), describeCommitToFork(l.record.GetWorkspace().GetName()))
+	if earlier, err := l.checkNewWorkspace(ctx, command); err != nil {
 		return nil, err
 	} else if earlier != nil {
 		return &pb.CommitResponse{Workspace: earlier.GetWorkspace(), Generation: earlier.GetGeneration(), Changed: true, Attempts: 1, Replayed: true}, nil
@@ -57,53 +73,105 @@ func (l *Ledger) CommitToFork(ctx context.Context, request *pb.CommitRequest, ca
 		excluded = append(excluded, manifest.Entry{Path: string(path.GetPath())})
 	}
 	tree := capture.Tree.Apply(excluded)
-	created, err := l.publishTree(ctx, create, request.GetRequestKey(), tree, capture.ReadChunk, l.newPackSharing(tree))
-	if err != nil {
-		return nil, err
+	var response *pb.CommitResponse
+	read := l.explainCollected(capture.ReadChunk)
+	submit := func() (isPending bool, err error) {
+		response, err = l.submitFork(ctx, command, skipped, request.GetCanAcknowledge())
+		return l.HasPending(), err
 	}
-	return &pb.CommitResponse{Workspace: created.GetWorkspace(), Generation: created.GetGeneration(), Changed: true, Attempts: 1, Skipped: skipped}, nil
+	if hasParent, err := l.publishDifference(ctx, create, tree, read, submit); hasParent {
+		return response, err
+	}
+	err = l.publishTree(ctx, create, tree, read, l.newPackSharing(tree), submit)
+	return response, err
 }
 
-// checkNewWorkspace avoids an upload that storage would refuse or ignore. It returns the first result of requestKey, if there is one.
-func (w *Writer) checkNewWorkspace(ctx context.Context, create *pb.CreateWorkspace, requestKey string) (*pb.CreateResponse, error) {
+// publishDifference is publishTree for a workspace that inherits the mount's base, and sends only what differs from it.
+// It does nothing and reports false if storage no longer has that generation, or the mount predates format version 2.
+func (l *CommitState) publishDifference(
+	ctx context.Context, create *pb.CreateWorkspace, tree manifest.Tree, read snapshot.ChunkReader, submit func() (isPending bool, _ error),
+) (hasParent bool, err error) {
+	if len(l.record.GetKeyedDigest()) == 0 || !l.storage.IsActive(format.StateVersion2) {
+		return false, nil
+	}
+	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
+		return true, err
+	}
+	generation := manifest.Generation(l.record.GetGeneration())
+	writes := func(yield func(write) bool) {
+		for _, entry := range manifest.Diff(l.base.Tree(), tree) {
+			if !yield(write{entry: entry}) {
+				return
+			}
+		}
+	}
+	_, err = retryExpired(func() (isPending bool, err error) {
+		u := l.newUploader(id.New[id.Workspace](), nil)
+		u.owner = l.workspaceID.Bytes()
+		u.parent, create.WorkspaceId = l.record, u.workspaceID.Bytes()
+		for before, after := range manifest.Diff(l.base.Tree(), tree) {
+			u.addSource(generation, before)
+			u.expectedBytes += after.Size
+		}
+		create.Payload, err = u.buildPayload(ctx, writes, read)
+		if hasParent = !apierror.HasCode(err, apierror.NotFound); err == nil {
+			isPending, err = submit()
+		}
+		if !isPending {
+			u.releaseStage()
+		}
+		return isPending, err
+	})
+	return hasParent, err
+}
+
+// checkNewWorkspace avoids an upload that storage would refuse or ignore. It returns the first result of the command's key, if there is one.
+func (w *Writer) checkNewWorkspace(ctx context.Context, command *pb.Command) (*pb.CreateResponse, error) {
+	create := command.GetCreateWorkspace()
 	existing, err := Read(ctx, w, pbconnect.StorageServiceClient.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: create.GetName()})
-	if apierror.HasCode(err, apierror.NotFound) || err == nil && existing.GetDeleted() {
-		return nil, nil
-	} else if err != nil {
+	if err != nil && !apierror.HasCode(err, apierror.NotFound) {
 		return nil, err
 	}
-	if requestKey != "" {
-		result, err := w.lookUpRequest(ctx, &pb.Command{RequestKey: requestKey, Operation: &pb.Command_CreateWorkspace{CreateWorkspace: create}})
+	if command.GetRequestKey() != "" {
+		result, err := w.lookUpRequest(ctx, command)
 		if err != nil {
 			return nil, err
 		} else if result != nil {
 			return NewCreateResponse(result), nil
 		}
 	}
+	if existing == nil || existing.GetDeleted() {
+		return nil, nil
+	}
 	return nil, apierror.New(apierror.AlreadyExists, "workspace %q already exists", create.GetName())
 }
 
-// publishTree uses sharing, which may be nil, only for its first attempt.
-func (w *Writer) publishTree(ctx context.Context, create *pb.CreateWorkspace, requestKey string, tree manifest.Tree, read snapshot.ChunkReader, sharing *packSharing) (*pb.CreateResponse, error) {
+// publishTree uploads tree, completes create with it, and calls submit, which reports whether a pending commit still needs the upload.
+// It uses sharing, which may be nil, only for its first attempt.
+func (w *Writer) publishTree(
+	ctx context.Context, create *pb.CreateWorkspace, tree manifest.Tree, read snapshot.ChunkReader, sharing *packSharing, submit func() (isPending bool, _ error),
+) error {
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
-		return nil, err
+		return err
 	}
 	writes := convertAll(tree.All(), func(entry manifest.Entry) write { return write{entry: entry} })
-	return retryExpired(func() (*pb.CreateResponse, error) {
+	_, err := retryExpired(func() (isPending bool, err error) {
 		u := w.newUploader(id.New[id.Workspace](), nil)
-		defer u.releaseStage()
+		u.owner = []byte(create.GetName())
 		u.sharing, sharing = sharing, nil
-		var err error
 		create.WorkspaceId, u.expectedBytes = u.workspaceID.Bytes(), tree.TotalBytes()
-		if create.Payload, err = u.buildPayload(ctx, writes, read); err != nil {
-			return nil, err
+		if create.Payload, err = u.buildPayload(ctx, writes, read); err == nil {
+			isPending, err = submit()
 		}
-		result, err := w.storage.Submit(ctx, &pb.Command{RequestKey: requestKey, Operation: &pb.Command_CreateWorkspace{CreateWorkspace: create}})
-		return NewCreateResponse(result), err
+		if !isPending {
+			u.releaseStage()
+		}
+		return isPending, err
 	})
+	return err
 }
 
 // NewCreateResponse converts the result of a command that creates a workspace.
 func NewCreateResponse(result *pb.Result) *pb.CreateResponse {
-	return &pb.CreateResponse{Workspace: result.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration()}
+	return &pb.CreateResponse{Workspace: result.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(), Replayed: result.GetReplayed()}
 }

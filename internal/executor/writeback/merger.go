@@ -3,16 +3,15 @@ package writeback
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/textmerge"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -35,22 +34,29 @@ const (
 
 // contentCache holds the files that the merges of one request have read, within the Writer's memory bound.
 type contentCache struct {
-	*Ledger
+	*CommitState
 	capture   *snapshot.Capture
 	sides     map[string]ownSides
 	heldBytes int64
+	// looseRefs holds the content of Git's files of one ref. isGitRefresh says of an index or packed-refs whether it has the saved one's entries.
+	looseRefs    map[contentKey]string
+	isGitRefresh map[manifest.Digest]bool
 }
 
 // ownSides are the inputs of a merge that do not depend on the head.
 type ownSides struct{ ancestor, ours []byte }
 
-func (l *Ledger) newContentCache(capture *snapshot.Capture) *contentCache {
-	return &contentCache{Ledger: l, capture: capture, sides: map[string]ownSides{}}
+func (l *CommitState) newContentCache(capture *snapshot.Capture) *contentCache {
+	return &contentCache{
+		CommitState: l, capture: capture, sides: map[string]ownSides{}, looseRefs: map[contentKey]string{}, isGitRefresh: map[manifest.Digest]bool{},
+	}
 }
 
 func (c *contentCache) reserveMemory(byteCount int64) error {
+	maxMergeBytes := getMaxMergeBytes()
 	if c.heldBytes+byteCount > maxMergeBytes {
-		return apierror.New(apierror.LimitExceeded, "the files to merge need more than %d bytes of memory; rebase with --ours or --theirs for the large ones", maxMergeBytes)
+		return apierror.New(apierror.LimitExceeded, "the files to merge need more than %d bytes of memory; rebase with --ours or --theirs for the large ones",
+			maxMergeBytes)
 	}
 	if !c.mergeBytes.TryAcquire(byteCount) {
 		return apierror.New(apierror.Busy, "running merges hold the executor's limit of %d bytes", maxMergeBytes)
@@ -98,13 +104,18 @@ type merger struct {
 	merged      map[string][]byte
 	mergedBytes int64
 	skipped     []*pb.SkippedPath
+	// droppedRefreshes has the Git indexes whose entries are unchanged here, and which upstream wrote.
+	droppedRefreshes []string
 	// unresolved gives the reason for each remaining conflict.
 	unresolved map[string]string
+	// isDeletedTwice has the files of mergeChange that both sides deleted. getMoveSources fills moveSources.
+	isDeletedTwice map[string]bool
+	moveSources    map[contentKey][]manifest.Entry
 }
 
 func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readTheirs func(context.Context, manifest.Entry) ([]byte, error)) *merger {
 	return &merger{
-		contentCache: c, mode: mode, head: head, readTheirs: readTheirs,
+		contentCache: c, mode: mode, head: head, readTheirs: readTheirs, isDeletedTwice: map[string]bool{},
 		choices: map[string]side{}, entries: map[string]manifest.Entry{}, merged: map[string][]byte{}, unresolved: map[string]string{},
 	}
 }
@@ -127,7 +138,7 @@ func (m *merger) getResult(path string) manifest.Entry {
 
 // isRegenerable reports whether upstream's version of path wins without a conflict.
 func (m *merger) isRegenerable(path string) bool {
-	return m.mode != pb.MergeMode_MERGE_MODE_NONE && m.rules.IsRegenerable(path) && m.rules.FindAtomicGroup(path) == nil
+	return m.mode != pb.MergeMode_MERGE_MODE_NONE && m.isRegenerableIn(path, m.capture.Tree, m.head)
 }
 
 func (m *merger) skip(path string) {
@@ -142,14 +153,17 @@ func (m *merger) mergeChange(ctx context.Context, c change) error {
 	parent, _ := manifest.SplitPath(path)
 	isParentDeleted := parent != "" && m.capture.Tree.Get(parent).Kind != manifest.Directory
 	m.entries[path] = c.after
+	if c.group == nil && c.isDeletedOnBothSides(upstream) {
+		m.isDeletedTwice[path] = true
+	}
 	switch choice := m.getChoice(path); {
 	case choice == ours, c.after.Kind == manifest.Directory && c.after.HasSameContent(upstream):
 	case choice == theirs:
 		delete(m.entries, path)
 	case c.group != nil:
 		m.unresolved[path] = reasonAtomic
-	case m.mode == pb.MergeMode_MERGE_MODE_NONE:
-		m.unresolved[path] = ""
+	case m.rules.GetMergeMode(path, m.mode) == pathrules.MergeNone:
+		m.unresolved[path] = m.explainMergeNone(path)
 	case c.before.HasSameContent(upstream), c.after.Kind != manifest.File && c.after.HasSameContent(upstream):
 	case m.isRegenerable(path):
 		if !isParentDeleted {
@@ -169,11 +183,16 @@ func (m *merger) mergeChange(ctx context.Context, c change) error {
 
 func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entry) error {
 	path, result := c.after.Path, c.after
-	wasFile := c.before.Kind == manifest.File
-	if wasFile && c.after.Mode == c.before.Mode {
+	ancestor := m.findAncestor(c, upstream)
+	wasFile := ancestor.Kind == manifest.File
+	if wasFile && c.after.Mode == ancestor.Mode {
 		result.Mode = upstream.Mode
-	} else if upstream.Mode != c.after.Mode && (!wasFile || upstream.Mode != c.before.Mode) {
+	} else if upstream.Mode != c.after.Mode && (!wasFile || upstream.Mode != ancestor.Mode) {
 		m.unresolved[path] = fmt.Sprintf("the mode is %04o here and %04o upstream", c.after.Mode, upstream.Mode)
+		return nil
+	}
+	if ancestor.Path != path && slices.Equal(c.after.Chunks, upstream.Chunks) { // The same move, of any size.
+		m.entries[path] = result
 		return nil
 	}
 	if max(c.before.Size, c.after.Size, upstream.Size) > maxMergeFileBytes {
@@ -195,16 +214,13 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 	switch {
 	case err != nil:
 		return err
-	case wasFile && slices.Equal(c.before.Chunks, c.after.Chunks): // Only the mode changed here.
-	case wasFile && slices.Equal(c.before.Chunks, upstream.Chunks):
+	case wasFile && slices.Equal(ancestor.Chunks, c.after.Chunks): // Only the mode or the name changed here.
+	case wasFile && slices.Equal(ancestor.Chunks, upstream.Chunks):
 		content = sides.ours
 	default:
-		content, err = textmerge.Merge(sides.ancestor, sides.ours, content, m.mode == pb.MergeMode_MERGE_MODE_UNION)
-		if errors.Is(err, textmerge.ErrBinary) || errors.Is(err, textmerge.ErrOverlap) {
+		if content, err = m.mergeContent(path, sides, content); err != nil {
 			m.unresolved[path] = err.Error()
-			return nil
-		} else if err != nil {
-			return err
+			return nil //nolint:nilerr // The error is the reason for a conflict.
 		}
 	}
 	result.Size, result.Chunks = int64(len(content)), chunk.Split(content)
@@ -215,8 +231,9 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 	return nil
 }
 
-// mergeStructure resolves the conflicts between a path and its directory, after mergeChange has resolved those of single paths.
+// mergeStructure resolves the conflicts between moves, and between a path and its directory, after mergeChange has resolved those of single paths.
 func (m *merger) mergeStructure() {
+	m.mergeMoves()
 	for _, path := range sortKeys(m.entries) {
 		entry, ok := m.entries[path]
 		if !ok {

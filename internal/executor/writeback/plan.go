@@ -3,10 +3,11 @@ package writeback
 import (
 	"iter"
 	"slices"
+	"time"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -34,6 +35,11 @@ type write struct {
 	replaced manifest.Entry
 	// source, if set, has all chunks of entry.
 	source source
+	// The remaining fields are those of pb.Change, and need format version 2.
+	expectsReplaced bool
+	isTimeOnly      bool
+	role            pb.ChangeRole
+	timeRank        uint32
 }
 
 // missingChunk is a chunk that storage must receive, in the first file that has it.
@@ -45,7 +51,11 @@ type missingChunk struct {
 func (m missingChunk) getRef() chunk.Ref { return m.entry.GetChunk(m.index) }
 
 // packSet is the result of one upload.
-type packSet struct{ packs []*pb.Pack }
+type packSet struct {
+	packs []*pb.Pack
+	// earlyStart is when an early upload was planned.
+	earlyStart time.Time
+}
 
 // A part is a run of a delta's changes, whose chunks are in sources, in missing, or in the packs of this or an earlier part.
 type part struct {
@@ -104,7 +114,10 @@ func (u *uploader) planParts(writes iter.Seq[write], tracker *progress.Tracker) 
 					u.uploaded[ref.Hash] = current.upload
 				}
 			}
-			change := &pb.Change{Entry: w.entry.ToProto(), BaseGeneration: uint64(w.baseGeneration)}
+			change := &pb.Change{Entry: w.entry.ToProto(), BaseGeneration: uint64(w.baseGeneration), IsTimeOnly: w.isTimeOnly, Role: w.role, TimeRank: w.timeRank}
+			if w.expectsReplaced {
+				change.Expected = w.replaced.ToProto()
+			}
 			for _, origin := range sources {
 				change.Sources = append(change.Sources, &pb.Source{Generation: uint64(origin.generation), Path: []byte(origin.path)})
 			}

@@ -2,10 +2,11 @@ package writeback
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -16,13 +17,19 @@ type RebasePlan struct {
 	Skipped   []*pb.SkippedPath
 	// Close frees the merged content.
 	Close func()
+
+	replacedDirectories []string
+	// capturedTree has Git's indexes in their stored form, and ownChanges are its changes.
+	capturedTree manifest.Tree
+	ownChanges   changeList
 }
 
 // PlanRebase merges the changes of capture into the base of next. It compares content, not history,
 // so it also works after the mount's base was collected.
-func (l *Ledger) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capture *snapshot.Capture, next *Ledger) (plan *RebasePlan, err error) {
+func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capture *snapshot.Capture, next *CommitState) (plan *RebasePlan, err error) {
 	head := next.base
-	changes, err := l.findChanges(ctx, capture)
+	capture = new(*capture) // The caller's keeps the indexes that the mount has.
+	changes, skipped, err := l.findChanges(ctx, capture)
 	if err != nil {
 		return nil, err
 	}
@@ -46,21 +53,22 @@ func (l *Ledger) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capt
 			m.choices[string(path)] = choice
 		}
 	}
-	isGroupDone := map[string]bool{}
+	if err := l.recoverChangeSets(ctx, changes); err != nil {
+		return nil, err
+	}
+	isDecided := func(path string) bool { return m.getChoice(path) != neither }
+	if err := l.checkForgottenCommits(ctx, changes, isDecided); err != nil {
+		return nil, err
+	}
+	if err := l.checkCommittedCopies(ctx, changes, isDecided); err != nil {
+		return nil, err
+	}
+	ownChanges, replacedDirectories := changes, l.findReplacedDirectories(capture, changes)
+	if changes, err = m.mergeGroups(ctx, changes, replacedDirectories); err != nil {
+		return nil, err
+	}
 	for change := range changes.all() {
 		path := change.after.Path
-		if change.group != nil {
-			done, ok := isGroupDone[change.group[0]]
-			if !ok {
-				if done, err = m.mergeGroup(change.group); err != nil {
-					return nil, err
-				}
-				isGroupDone[change.group[0]] = done
-			}
-			if done {
-				continue
-			}
-		}
 		if change.before.HasSameContent(m.head.Get(path)) {
 			m.entries[path] = change.after
 		} else if err := m.mergeChange(ctx, change); err != nil {
@@ -75,70 +83,12 @@ func (l *Ledger) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capt
 		}
 		return nil, m.newUnresolvedError(ctx, next.getGeneration(), advice)
 	}
-	plan = &RebasePlan{ReadChunk: m.readChunk, Skipped: append(listSkipped(capture), m.skipped...), Close: contents.close}
+	plan = &RebasePlan{ReadChunk: l.explainCollected(m.readChunk), Skipped: slices.Concat(listSkipped(capture), skipped, m.skipped), Close: contents.close}
+	plan.replacedDirectories, plan.capturedTree, plan.ownChanges = replacedDirectories, capture.Tree, ownChanges
 	for _, entry := range m.listEntries() {
 		if !entry.HasSameContent(m.head.Get(entry.Path)) {
 			plan.Changes = append(plan.Changes, entry)
 		}
 	}
 	return plan, nil
-}
-
-// mergeGroup resolves a changed atomic group as a whole. It returns false if upstream left the group alone.
-func (m *merger) mergeGroup(roots []string) (bool, error) {
-	choice := neither
-	for _, root := range roots {
-		candidates := []side{m.getChoice(root)}
-		for path, candidate := range m.choices {
-			if manifest.IsWithin(path, root) {
-				candidates = append(candidates, candidate)
-			}
-		}
-		for _, candidate := range candidates {
-			if candidate != neither && choice != neither && candidate != choice {
-				return false, apierror.New(apierror.InvalidArgument, "--ours and --theirs both cover the atomic group of %q, which takes one side as a whole", roots[0])
-			}
-			choice = max(choice, candidate)
-		}
-	}
-	for _, root := range roots {
-		m.choices[root] = choice
-	}
-	upstreamPaths := listDifferences(m.savedTree, m.head, roots)
-	if len(upstreamPaths) == 0 {
-		return false, nil
-	}
-	switch choice {
-	case ours:
-		for _, path := range listDifferences(m.head, m.capture.Tree, roots) {
-			m.entries[path] = m.capture.Tree.Get(path)
-		}
-	case neither:
-		for _, path := range upstreamPaths {
-			m.unresolved[path] = reasonAtomic
-		}
-	case theirs:
-	}
-	return true, nil
-}
-
-// listDifferences returns the paths at or below roots whose content differs between two trees.
-func listDifferences(from, to manifest.Tree, roots []string) []string {
-	var paths []string
-	for _, root := range roots {
-		if !from.Get(root).HasSameContent(to.Get(root)) {
-			paths = append(paths, root)
-		}
-		for entry := range from.Descendants(root) {
-			if !entry.HasSameContent(to.Get(entry.Path)) {
-				paths = append(paths, entry.Path)
-			}
-		}
-		for entry := range to.Descendants(root) {
-			if !from.Get(entry.Path).Exists() {
-				paths = append(paths, entry.Path)
-			}
-		}
-	}
-	return paths
 }

@@ -1,10 +1,14 @@
 package writeback
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -19,16 +23,16 @@ const (
 )
 
 // explainRefusal adds the way out to a refusal by storage.
-func (l *Ledger) explainRefusal(err error) error {
+func (l *CommitState) explainRefusal(err error) error {
 	if err == nil {
 		return nil
 	}
 	directory := l.record.GetDirectory()
 	switch refusal := apierror.From(err); refusal.Code {
 	case apierror.BaseExpired:
-		return apierror.New(apierror.BaseExpired, "generation %d of %q is no longer pinned for this mount, because its lease expired. The changes are still in %q. "+
+		return apierror.New(apierror.BaseExpired, "generation %d of %q is no longer a valid base (%s). The changes are still in %q. "+
 			"Run `snapws rebase` on it and commit again, or save them as a new workspace with `snapws commit --to-fork NAME`",
-			l.record.GetGeneration(), l.record.GetWorkspace().GetName(), directory)
+			l.record.GetGeneration(), l.record.GetWorkspace().GetName(), refusal.Message, directory)
 	case apierror.Conflict:
 		if _, ok := err.(explainedError); !ok { //nolint:errorlint // Only an unwrapped explanation is complete.
 			return l.newConflictError(refusal.Conflicts, nil, commitMergeAdvice)
@@ -37,15 +41,38 @@ func (l *Ledger) explainRefusal(err error) error {
 	return err
 }
 
+// explainCollected makes read give base_expired for a base chunk that the cache lacks and storage has collected.
+func (l *CommitState) explainCollected(read snapshot.ChunkReader) snapshot.ChunkReader {
+	return func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+		data, err := read(ctx, entry, index, buffer)
+		if apierror.HasCode(err, apierror.NotFound) {
+			err = apierror.New(apierror.BaseExpired, "the lease on generation %d of %q expired, and storage collected the content of %q before it was fetched. "+
+				"The changes are still in %q. Delete each such file that the run moved, and run `snapws rebase`, with `--theirs PATH` for one whose mode it changed",
+				l.record.GetGeneration(), l.record.GetWorkspace().GetName(), entry.Path, l.record.GetDirectory())
+		}
+		return data, err
+	}
+}
+
 // explainedError marks a conflict whose message is complete.
 type explainedError struct{ error }
 
 func (e explainedError) Unwrap() error { return e.error }
 
 // newConflictError describes conflicts. reasons says, by path, why a merge could not resolve one.
-func (l *Ledger) newConflictError(conflicts []*pb.Conflict, reasons map[string]string, mergeAdvice string) error {
+func (l *CommitState) newConflictError(conflicts []*pb.Conflict, reasons map[string]string, mergeAdvice string) error {
 	var message strings.Builder
-	fmt.Fprintf(&message, "other commits changed %q after generation %d, the base of this mount:\n", l.record.GetWorkspace().GetName(), l.record.GetGeneration())
+	fmt.Fprintf(&message, "other commits changed %q after generation %d, the base of this mount:\n", l.record.GetWorkspace().GetName(), l.GetShownGeneration())
+	message.WriteString(describeConflicts(conflicts, reasons))
+	fmt.Fprintf(&message, "The mount at %q keeps its changes. To save them, use one of:\n%s%s", l.record.GetDirectory(), mergeAdvice, otherAdvice)
+	err := apierror.New(apierror.Conflict, "%s", message.String())
+	err.Conflicts = conflicts
+	return explainedError{err}
+}
+
+// describeConflicts returns one line for each of the first conflicts.
+func describeConflicts(conflicts []*pb.Conflict, reasons map[string]string) string {
+	var message strings.Builder
 	for _, conflict := range conflicts[:min(len(conflicts), maxDescribedConflicts)] {
 		path := string(conflict.GetPath())
 		if path == "" {
@@ -56,6 +83,10 @@ func (l *Ledger) newConflictError(conflicts []*pb.Conflict, reasons map[string]s
 			fmt.Fprintf(&message, " by %q", author)
 		}
 		fmt.Fprintf(&message, " in generation %d", conflict.GetGeneration())
+		if labels := conflict.GetLabels(); len(labels) > 0 {
+			encoded, _ := json.Marshal(labels) // Strings can be encoded.
+			fmt.Fprintf(&message, " with labels %s", encoded)
+		}
 		if reason := reasons[path]; reason != "" {
 			fmt.Fprintf(&message, " (%s)", reason)
 		}
@@ -64,8 +95,5 @@ func (l *Ledger) newConflictError(conflicts []*pb.Conflict, reasons map[string]s
 	if count := len(conflicts) - maxDescribedConflicts; count > 0 {
 		fmt.Fprintf(&message, "  and %d more\n", count)
 	}
-	fmt.Fprintf(&message, "The mount at %q keeps its changes. To save them, use one of:\n%s%s", l.record.GetDirectory(), mergeAdvice, otherAdvice)
-	err := apierror.New(apierror.Conflict, "%s", message.String())
-	err.Conflicts = conflicts
-	return explainedError{err}
+	return message.String()
 }

@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -17,7 +18,7 @@ const (
 	reservationReleaseTimeout  = time.Second
 )
 
-// Reservation is a writer's turn on some paths. It is advisory: losing it costs another attempt, and nothing else.
+// Reservation is a writer's advisory lock on some paths. Losing it costs another attempt, and nothing else.
 type Reservation struct {
 	ID id.Reservation
 
@@ -29,14 +30,15 @@ type Reservation struct {
 
 // Reserve waits in the workspace's queue, and returns the current entries of the paths.
 // The reservation is renewed until ctx ends or Release is called.
-func (w *Writer) Reserve(ctx context.Context, read *pb.ReadEntriesRequest) (*Reservation, *pb.ReadEntriesResponse, error) {
+func (w *Writer) Reserve(ctx context.Context, read *pb.ReadEntriesRequest, appended *pb.PendingAppend) (*Reservation, *pb.ReadEntriesResponse, error) {
 	r := &Reservation{ID: id.New[id.Reservation](), writer: w}
-	request := &pb.ReserveRequest{ReservationId: r.ID.Bytes(), Read: read}
+	request := &pb.ReserveRequest{ReservationId: r.ID.Bytes(), Read: read, Append: appended}
 	start := time.Now()
+	progress.From(ctx).Enter(progress.PhaseReservation)
 	response, err := w.callReserve(ctx, request)
-	if err != nil {
+	if progress.From(ctx).Enter(progress.PhaseMerge); err != nil {
 		if ctx.Err() != nil {
-			go r.sendRelease() // The turn may have come as the call ended.
+			go r.sendRelease() // The reservation may have been granted as the call ended.
 			err = apierror.New(apierror.Busy, "the call ended while it waited behind other writers of the same paths: %w", err)
 		}
 		return nil, nil, err
@@ -102,7 +104,9 @@ func (r *Reservation) sendRelease() {
 	ctx, cancel := context.WithTimeout(context.Background(), reservationReleaseTimeout)
 	defer cancel()
 	// After a failure the reservation times out.
-	_, _ = storageclient.CallLeader(ctx, r.writer.storage, func(ctx context.Context, client pbconnect.StorageServiceClient) (*pb.ReleaseReservationResponse, error) {
+	_, _ = storageclient.CallLeader(ctx, r.writer.storage, func(
+		ctx context.Context, client pbconnect.StorageServiceClient,
+	) (*pb.ReleaseReservationResponse, error) {
 		return client.ReleaseReservation(ctx, &pb.ReleaseReservationRequest{ReservationId: r.ID.Bytes()})
 	})
 }

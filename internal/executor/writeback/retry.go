@@ -6,28 +6,31 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// mergeLoop is the state of a commit with --merge.
+// mergeLoop is the state of a commit with --merge, or of one to which a merge rule applies, or that changes a Git directory.
 //
-// The first attempt is optimistic. Each later one takes a turn in the workspace's queue: it
+// The first attempt is optimistic. Each later one waits in the workspace's queue: it
 // reserves the changed paths, merges with their current entries, and commits. All other writers
-// of those paths wait during a turn, so whatever does not depend on the head is done before it.
+// of those paths wait during a reservation, so whatever does not depend on the head is done before it.
 type mergeLoop struct {
 	*commit
 	contents *contentCache
 	// isContended has the changed paths that are known to conflict.
 	isContended map[string]bool
-	// needsTree says that a conflict involves a directory, so that single entries do not suffice.
+	// needsTree says that a conflict involves a directory, a move or a Git directory, so that single entries do not suffice.
 	needsTree bool
 	// mergedGeneration is the head that the last attempt merged with.
 	mergedGeneration manifest.Generation
+	// chainedAttemptCount counts the merges with predicted content. predictedPath is the path of the last merge that had such content.
+	chainedAttemptCount int
+	predictedPath       string
 }
 
 func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
-	loop := &mergeLoop{commit: c, contents: c.newContentCache(c.capture), isContended: map[string]bool{}}
+	loop := &mergeLoop{commit: c, contents: c.newContentCache(c.capture), isContended: map[string]bool{}, needsTree: len(c.gitGroups) > 0}
 	defer loop.contents.close()
 	for change := range c.changes.all() {
 		if c.saved[change.after.Path].diverged {
@@ -39,13 +42,13 @@ func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitRes
 	if len(loop.isContended) == 0 || c.request.GetReservationId() != nil {
 		response, err = c.attempt(ctx, c.newVerbatimProposal(), c.request.GetReservationId())
 	} else {
-		response, err = loop.takeTurn(ctx)
+		response, err = loop.reserveAndMerge(ctx)
 	}
 	for isRefusal(err) {
 		if err = loop.addConflicts(err); err != nil {
 			return nil, err
 		}
-		response, err = loop.takeTurn(ctx)
+		response, err = loop.reserveAndMerge(ctx)
 	}
 	return response, err
 }
@@ -56,34 +59,31 @@ func isRefusal(err error) bool {
 	return !isExplained && apierror.HasCode(err, apierror.Conflict)
 }
 
-// addConflicts prepares the next turn, or returns the final error if no merge can resolve refusal.
+// addConflicts prepares the next attempt, or returns the final error if no merge can resolve refusal.
 func (l *mergeLoop) addConflicts(refusal error) error {
 	conflicts := apierror.From(refusal).Conflicts
-	hadTree, isNews := l.needsTree, false
+	hadTree, hasNewConflict := l.needsTree, false
 	reasons := map[string]string{}
 	for _, conflict := range conflicts {
 		path := string(conflict.GetPath())
-		if slices.ContainsFunc(l.preconditions, func(p *pb.Precondition) bool { return manifest.IsWithin(path, string(p.GetPath())) }) {
-			reasons[path] = reasonAtomic
-		}
-		if l.request.GetRequireHead() || slices.ContainsFunc(l.request.GetRequireUnchanged(), func(root []byte) bool { return manifest.IsWithin(path, string(root)) }) {
-			reasons[path] = "required to be unchanged"
+		if reason := l.findPreconditionReason(path); reason != "" {
+			reasons[path] = reason
 		}
 		change, isChanged := l.changes.find(path)
-		isNew := manifest.Generation(conflict.GetGeneration()) > l.mergedGeneration || isChanged && !l.isContended[path]
+		isNew := manifest.Generation(conflict.GetGeneration()) > l.mergedGeneration || isChanged && (!l.isContended[path] || l.predictedPath != "")
 		if isChanged {
 			l.isContended[path] = true
 		}
-		isNews = isNews || isNew
+		hasNewConflict = hasNewConflict || isNew
 		l.needsTree = l.needsTree || !isNew || !isChanged || change.isDirectory()
 	}
-	if len(reasons) > 0 || !isNews && hadTree == l.needsTree {
+	if len(reasons) > 0 || !hasNewConflict && hadTree == l.needsTree {
 		return l.newConflictError(conflicts, reasons, "")
 	}
 	return nil
 }
 
-// listPaths returns the paths whose current entries a turn needs, the contended ones first. Directories
+// listPaths returns the paths whose current entries an attempt needs, the contended ones first. Directories
 // that did not conflict are left out: many writers create the same one, and storage merges that.
 func (l *mergeLoop) listPaths() []string {
 	paths := sortKeys(l.isContended)
@@ -98,16 +98,22 @@ func (l *mergeLoop) listPaths() []string {
 	return paths
 }
 
-func (l *mergeLoop) takeTurn(ctx context.Context) (*pb.CommitResponse, error) {
+func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, error) {
 	for change := range l.changes.all() {
 		path := change.after.Path
-		if l.isContended[path] && change.after.Kind == manifest.File && max(change.before.Size, change.after.Size) <= maxMergeFileBytes && !l.rules.IsRegenerable(path) {
+		isMergeable := change.after.Kind == manifest.File && max(change.before.Size, change.after.Size) <= maxMergeFileBytes
+		if l.isContended[path] && isMergeable && !l.rules.IsRegenerable(path) && change.group == nil {
 			if _, err := l.contents.readOwnSides(ctx, change); err != nil && !apierror.HasCode(err, apierror.NotFound) {
 				return nil, err
 			}
 		}
 	}
-	paths := l.listPaths()
+	if len(l.gitGroups) > 0 && l.mergedGeneration == 0 {
+		if err := l.checkMergeable(ctx); err != nil {
+			return nil, err
+		}
+	}
+	paths := append(l.listGitReservations(), l.listPaths()...)
 	reservedCount := min(len(paths), MaxReservedPaths)
 	head, err := l.readHead(ctx, paths[reservedCount:])
 	if err != nil {
@@ -115,12 +121,19 @@ func (l *mergeLoop) takeTurn(ctx context.Context) (*pb.CommitResponse, error) {
 	}
 	request := l.newEntriesRequest(paths[:reservedCount])
 	request.MaxInlineBytes = maxHeadInlineBytes
-	reservation, entries, err := l.Reserve(ctx, request)
+	appended := l.findAppend()
+	reservation, entries, err := l.Reserve(ctx, request, appended)
 	if err != nil {
 		return nil, err
 	}
 	defer reservation.Release()
 	if err := head.add(entries); err != nil {
+		return nil, err
+	}
+	if err := l.addPendingAppends(ctx, head, paths[0], entries.GetPendingAppends()); err != nil {
+		return nil, err
+	}
+	if err := l.checkCommittedCopies(ctx, l.changes, func(string) bool { return false }); err != nil {
 		return nil, err
 	}
 	l.mergedGeneration = head.firstGeneration
@@ -129,12 +142,19 @@ func (l *mergeLoop) takeTurn(ctx context.Context) (*pb.CommitResponse, error) {
 		return nil, err
 	}
 	defer m.close()
+	// Storage checks a prediction only as part of a write, so every other outcome needs the real head.
+	if _, isWritten := m.entries[l.predictedPath]; l.predictedPath != "" && (!isWritten || len(m.unresolved) > 0) {
+		reservation.Release()
+		l.chainedAttemptCount = maxChainedAttempts
+		return l.reserveAndMerge(ctx)
+	}
 	if len(m.unresolved) > 0 {
 		reservation.Release()
-		return nil, m.newUnresolvedError(ctx, head.lastGeneration, "")
+		return nil, m.newUnresolvedError(ctx, head.lastGeneration, l.getMergeAdvice())
 	}
+	l.adoptGitMerge(m, head.lastGeneration)
 	p := l.newMergedProposal(m, head)
-	if len(m.entries) == 0 {
+	if len(m.entries) == 0 && len(l.times.touches) == 0 {
 		return l.finishUnchanged(ctx, p)
 	}
 	return l.attempt(ctx, p, reservation.ID.Bytes())
@@ -148,6 +168,10 @@ func (l *mergeLoop) isStale(head *headReading, path string) bool {
 func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merger, error) {
 	// Without the whole head, the paths that were not read are taken to be unchanged. Storage checks that.
 	tree := l.savedTree
+	for change := range l.changes.all() {
+		// Upstream may have moved the file to any path.
+		l.needsTree = l.needsTree || l.isStale(head, change.after.Path) && change.isDeletedOnBothSides(head.entries[change.after.Path].entry)
+	}
 	if l.needsTree {
 		upstream, err := l.readChanges(ctx, &pb.ReadManifestRequest{
 			MinIndex: head.index, WorkspaceId: l.workspaceID.Bytes(), FromGeneration: l.record.GetGeneration(), ToGeneration: uint64(head.lastGeneration),
@@ -159,18 +183,31 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	}
 	entries := make([]manifest.Entry, 0, len(head.entries))
 	for _, path := range sortKeys(head.entries) {
-		entries = append(entries, head.entries[path].entry)
+		// A complete tree stays that of one generation. Storage refuses a write that relies on an outdated entry.
+		if !l.needsTree || head.entries[path].readGeneration == head.lastGeneration {
+			entries = append(entries, head.entries[path].entry)
+		}
 	}
 	m := l.contents.newMerger(l.request.GetMerge(), tree.Apply(entries), func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})
 	for change := range l.changes.all() {
-		if !l.isStale(head, change.after.Path) {
-			m.entries[change.after.Path] = change.after
-		} else if err := m.mergeChange(ctx, change); err != nil {
-			return nil, err
+		switch path := change.after.Path; {
+		case l.isGitChange(change):
+		case l.request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE && l.times.getRole(change.after) == roleRegenerable:
+			// Another commit came first, so storage would omit it.
+			m.skipped = append(m.skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonStaleRegenerable})
+		case !l.isStale(head, path):
+			m.entries[path] = change.after
+		default:
+			if err := m.mergeChange(ctx, change); err != nil {
+				return nil, err
+			}
 		}
+	}
+	if err := l.mergeGitGroups(ctx, m, head); err != nil {
+		return nil, err
 	}
 	m.mergeStructure()
 	return m, nil
@@ -187,15 +224,18 @@ func markHeadMoved(err error) error {
 func (l *mergeLoop) newMergedProposal(m *merger, head *headReading) *proposal {
 	writes := convertAll(slices.Values(m.listEntries()), func(entry manifest.Entry) write {
 		w := write{entry: entry, baseGeneration: l.getBaseGeneration(entry.Path)}
-		if _, isChanged := l.changes.find(entry.Path); !isChanged || l.isStale(head, entry.Path) {
+		if change, isChanged := l.changes.find(entry.Path); !isChanged || l.isStale(head, entry.Path) || l.isGitChange(change) {
 			w.baseGeneration, w.replaced = cmp.Or(head.entries[entry.Path].readGeneration, head.lastGeneration), m.head.Get(entry.Path)
+			w.expectsReplaced = entry.Path == l.predictedPath
 		}
 		return w
 	})
 	savedPaths := convertAll(l.changes.all(), func(c change) *pb.SavedPath {
 		path := c.after.Path
 		saved := &pb.SavedPath{Entry: c.after.ToProto()}
-		if written, ok := m.entries[path]; !ok || !written.HasSameContent(c.after) {
+		// The precondition of a Git directory proves that the new generation has the entries that were left as they are.
+		_, isConfirmed := m.entries[path]
+		if isConfirmed = isConfirmed || l.isGitChange(c) && len(m.entries) > 0; !isConfirmed || !m.getResult(path).HasSameContent(c.after) {
 			saved.Diverged, saved.BaseGeneration, saved.Content = true, uint64(l.saved[path].baseGeneration), l.contents.sides[path].ours
 		}
 		return saved

@@ -5,15 +5,15 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 )
 
 // packSharing lets a new workspace reference the packs of a mount's base, as a fork does, so that
 // their chunks are not uploaded again. Apply refuses a pack that was collected meanwhile as expired.
 type packSharing struct {
-	*Ledger
+	*CommitState
 	// isNew has the chunks that the base may lack.
 	isNew    map[chunk.Hash]bool
 	isShared map[string]bool
@@ -21,8 +21,8 @@ type packSharing struct {
 	hasFailed bool
 }
 
-func (l *Ledger) newPackSharing(tree manifest.Tree) *packSharing {
-	s := &packSharing{Ledger: l, isNew: map[chunk.Hash]bool{}, isShared: map[string]bool{}}
+func (l *CommitState) newPackSharing(tree manifest.Tree) *packSharing {
+	s := &packSharing{CommitState: l, isNew: map[chunk.Hash]bool{}, isShared: map[string]bool{}}
 	for before, after := range manifest.Diff(l.base.Tree(), tree) {
 		for _, hash := range after.Chunks {
 			if _, isListed := s.isNew[hash]; !isListed {

@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
@@ -9,11 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/progress"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -28,12 +31,18 @@ const (
 type uploader struct {
 	*Writer
 	workspaceID id.Workspace
+	// owner is the argument of packclient.WithOwner: for a checkpoint or a fork, the workspace that the content comes from.
+	owner []byte
 	// mountID is nil for a new workspace.
 	mountID []byte
 	sources map[chunk.Hash]source
 	// expectedBytes is the size of the chunks that have no source, with repetitions.
 	expectedBytes int64
 	sharing       *packSharing
+	// parent is the mount whose base a new workspace starts from, or nil.
+	parent *pb.LocalMount
+	// isCheckpoint says that the new workspace is never mounted, and that a run may wait for it.
+	isCheckpoint bool
 
 	encoded map[chunk.Hash][]byte
 	// uploaded also has the chunks whose upload is only planned.
@@ -44,6 +53,7 @@ type uploader struct {
 
 func (w *Writer) newUploader(workspaceID id.Workspace, mountID []byte) *uploader {
 	return &uploader{
+		owner:  workspaceID.Bytes(),
 		Writer: w, workspaceID: workspaceID, mountID: mountID,
 		sources: map[chunk.Hash]source{}, encoded: map[chunk.Hash][]byte{}, uploaded: map[chunk.Hash]*packSet{},
 	}
@@ -56,6 +66,14 @@ func (u *uploader) addSource(generation manifest.Generation, entry manifest.Entr
 			u.sources[hash] = source{generation, entry.Path}
 		}
 	}
+}
+
+// getSeededID returns the workspace whose cache gets the uploaded chunks. A fork shares that of its parent.
+func (u *uploader) getSeededID() id.Workspace {
+	if u.parent != nil {
+		return id.Workspace(u.parent.GetWorkspace().GetId())
+	}
+	return u.workspaceID
 }
 
 func (u *uploader) hasStage() bool { return !u.stageID.IsZero() }
@@ -76,6 +94,9 @@ func (u *uploader) buildPayload(ctx context.Context, writes iter.Seq[write], rea
 	defer stop()
 	if first, _ := nextPart(); first.isLast && countBatchChanges(first.Changes) == len(first.Changes) {
 		payload, err = &pb.Payload{Delta: first.Delta}, u.completeDirect(ctx, first, read)
+		if err == nil && u.parent != nil {
+			payload, err = u.stageOnParent(ctx, first.Delta)
+		}
 	} else {
 		payload, err = u.stageParts(ctx, first, nextPart, read)
 	}
@@ -94,6 +115,7 @@ func (u *uploader) completeDirect(ctx context.Context, p *part, read snapshot.Ch
 		}
 		if len(inline) == len(p.missing) {
 			p.InlineChunks = inline
+			progress.From(ctx).AddUploadedBytes(p.missingBytes)
 			for _, m := range p.missing {
 				delete(u.uploaded, m.getRef().Hash)
 			}
@@ -150,11 +172,18 @@ func (u *uploader) uploadPart(ctx context.Context, p *part, read snapshot.ChunkR
 		return err
 	}
 	defer u.uploadBytes.Release(p.missingBytes)
-	isSeeded := max(u.expectedBytes, p.missingBytes) <= maxSeedBytes
-	p.upload.packs, err = u.packs.Upload(ctx, refs, func(index int, buffer []byte) ([]byte, error) {
+	isSeeded := max(u.expectedBytes, p.missingBytes) <= maxSeedBytes && !u.isCheckpoint
+	upload := u.packs.UploadStriped
+	if u.mountID == nil && !u.isCheckpoint {
+		upload = u.packs.UploadPipelined // A new workspace gets larger packs, with a replica in each zone.
+	}
+	if isSeeded && p.upload.earlyStart.IsZero() {
+		defer u.fetcher.PauseBackground()() // A run waits for this upload, and it is short.
+	}
+	p.upload.packs, err = upload(packclient.WithOwner(ctx, u.owner), refs, func(index int, buffer []byte) ([]byte, error) {
 		data, err := read(ctx, *p.missing[index].entry, p.missing[index].index, buffer)
 		if err == nil && isSeeded {
-			if err := u.fetcher.AddChunk(u.workspaceID, refs[index].Hash, data); err != nil {
+			if err := u.fetcher.AddChunk(u.getSeededID(), refs[index].Hash, data); err != nil {
 				slog.Debug("cannot seed the cache", "error", err)
 			}
 		}
@@ -165,6 +194,7 @@ func (u *uploader) uploadPart(ctx context.Context, p *part, read snapshot.ChunkR
 		return err
 	}
 	uploadedBytes.Add(float64(p.missingBytes))
+	progress.From(ctx).AddUploadedBytes(p.missingBytes)
 	p.Packs = append(p.Packs, p.upload.packs...)
 	return nil
 }
@@ -196,8 +226,10 @@ func (u *uploader) startUpload(ctx context.Context, group *errgroup.Group, p *pa
 
 // stageParts stages each part while the following ones are planned and uploaded.
 func (u *uploader) stageParts(ctx context.Context, first *part, nextPart func() (*part, bool), read snapshot.ChunkReader) (*pb.Payload, error) {
-	u.stageID = id.New[id.Stage]()
-	u.session.Hold(u.stageID)
+	payload, err := u.openStage(ctx)
+	if err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	parts := make(chan *part, 1)
 	group.Go(func() error {
@@ -213,7 +245,6 @@ func (u *uploader) stageParts(ctx context.Context, first *part, nextPart func() 
 		}
 		return nil
 	})
-	payload := &pb.Payload{StageId: u.stageID.Bytes()}
 	group.Go(func() error {
 		for p := range parts {
 			if err := u.stagePart(ctx, payload, p); err != nil {
@@ -237,16 +268,68 @@ func (u *uploader) stagePart(ctx context.Context, payload *pb.Payload, p *part) 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	for packs, changes := p.Packs, p.Changes; len(packs)+len(changes) > 0; payload.BatchCount++ {
-		count := countBatchChanges(changes)
-		stage := &pb.StageDelta{
-			StageId: payload.GetStageId(), BatchIndex: payload.GetBatchCount(), MountId: u.mountID, WorkspaceId: u.workspaceID.Bytes(),
-			Delta: &pb.Delta{Changes: changes[:count], Packs: packs},
+	var results []chan error
+	// waitForBatches leaves the last inFlightCount batches in flight, or none after an error.
+	waitForBatches := func(inFlightCount int) (err error) {
+		for ; len(results) > inFlightCount || err != nil && len(results) > 0; results = results[1:] {
+			err = cmp.Or(err, <-results[0])
 		}
-		if _, err := u.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_StageDelta{StageDelta: stage}}); err != nil {
-			return MarkUnapplied(err)
+		return err
+	}
+	for packs, changes := p.Packs, p.Changes; len(packs)+len(changes) > 0; {
+		count, inFlightCount := countBatchChanges(changes), manifest.MaxBatchesInFlight-1
+		// Later batches need the stage and the packs, and those of a new workspace are applied as they arrive.
+		if payload.GetBatchCount() == 0 || len(packs) > 0 || u.mountID == nil || !u.storage.IsActive(format.StateVersion2) {
+			inFlightCount = 0
+		}
+		command, result := u.newStageCommand(payload, &pb.StageDelta{Delta: &pb.Delta{Changes: changes[:count], Packs: packs}}), make(chan error, 1)
+		go func() { result <- u.submitBatch(ctx, command) }()
+		results = append(results, result)
+		if err := waitForBatches(inFlightCount); err != nil {
+			return err
 		}
 		packs, changes = nil, changes[count:]
 	}
+	return waitForBatches(0)
+}
+
+// stageBatch adds batch to the stage of payload.
+func (u *uploader) stageBatch(ctx context.Context, payload *pb.Payload, batch *pb.StageDelta) error {
+	return u.submitBatch(ctx, u.newStageCommand(payload, batch))
+}
+
+// newStageCommand completes batch, and counts it in payload.
+func (u *uploader) newStageCommand(payload *pb.Payload, batch *pb.StageDelta) *pb.Command {
+	batch.StageId, batch.BatchIndex, batch.MountId, batch.WorkspaceId = payload.GetStageId(), payload.GetBatchCount(), u.mountID, u.workspaceID.Bytes()
+	payload.BatchCount++
+	return &pb.Command{Operation: &pb.Command_StageDelta{StageDelta: batch}}
+}
+
+func (u *uploader) submitBatch(ctx context.Context, command *pb.Command) error {
+	if _, err := u.storage.Submit(ctx, command); err != nil {
+		return MarkUnapplied(err)
+	}
 	return nil
+}
+
+// openStage returns the payload of a new stage. It fails with not_found if storage no longer has the parent's generation.
+func (u *uploader) openStage(ctx context.Context) (*pb.Payload, error) {
+	u.stageID = id.New[id.Stage]()
+	u.session.Hold(u.stageID)
+	payload := &pb.Payload{StageId: u.stageID.Bytes()}
+	if u.parent == nil {
+		return payload, nil
+	}
+	return payload, u.stageBatch(ctx, payload, &pb.StageDelta{
+		ParentId: u.parent.GetWorkspace().GetId(), ParentGeneration: u.parent.GetGeneration(), ParentKeyedDigest: u.parent.GetKeyedDigest(),
+	})
+}
+
+// stageOnParent stages a delta that fits one log entry, because only a stage can have a parent.
+func (u *uploader) stageOnParent(ctx context.Context, delta *pb.Delta) (*pb.Payload, error) {
+	payload, err := u.openStage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return payload, u.stageBatch(ctx, payload, &pb.StageDelta{Delta: delta})
 }

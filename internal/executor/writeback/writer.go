@@ -4,24 +4,27 @@
 package writeback
 
 import (
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/fetch"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/session"
-	"github.com/quillfern/snapws/internal/packclient"
-	"github.com/quillfern/snapws/internal/storageclient"
+	"github.com/quillfern/snapws/internal/platform/memorylimit"
 )
 
 const (
 	// maxUploadBytes bounds the bytes of concurrent uploads. One upload counts for at most maxPartBytes.
 	maxUploadBytes = 4 * maxPartBytes
-	// maxMergeBytes bounds the file contents that all merges hold in memory.
-	maxMergeBytes = 512 << 20
 )
+
+// getMaxMergeBytes bounds the file contents that all merges hold in memory.
+func getMaxMergeBytes() int64 { return memorylimit.GetBudget(3, 0, 512<<20) }
 
 // Writer holds what the writebacks of one executor share.
 type Writer struct {
@@ -40,7 +43,7 @@ type Writer struct {
 func New(storage *storageclient.Client, packs *packclient.Client, fetcher *fetch.Fetcher, session *session.Session, store *mountstore.Store) *Writer {
 	return &Writer{
 		storage: storage, packs: packs, fetcher: fetcher, session: session, store: store,
-		uploadBytes: semaphore.NewWeighted(maxUploadBytes), mergeBytes: semaphore.NewWeighted(maxMergeBytes),
+		uploadBytes: semaphore.NewWeighted(maxUploadBytes), mergeBytes: semaphore.NewWeighted(getMaxMergeBytes()),
 	}
 }
 
@@ -48,7 +51,8 @@ func New(storage *storageclient.Client, packs *packclient.Client, fetcher *fetch
 // of that command, the request that it prepared was not sent, so its outcome is known.
 func MarkUnapplied(err error) error {
 	if apierror.HasCode(err, apierror.OutcomeUnknown) {
-		return apierror.New(apierror.Unavailable, "storage did not answer in time, and nothing was changed: %w", err)
+		cause := strings.Replace(err.Error(), storageclient.UnknownOutcomePrefix, "", 1)
+		return apierror.New(apierror.Unavailable, "storage did not answer in time, and nothing was changed: %s", cause)
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/durable"
+	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/consensus/store"
 	"github.com/quillfern/snapws/proto/pb"

@@ -2,16 +2,23 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
+	"github.com/quillfern/snapws/internal/storage/consensus/store"
 )
 
 // runLoop is the only goroutine that uses the core. It never waits for the disk or the network,
 // except to read old entries for a follower that lags. Once shutdown is closed it hands over
 // leadership and returns ErrStopped.
 func (n *Node) runLoop(ctx context.Context, shutdown <-chan struct{}) error {
+	defer func() {
+		if errors.Is(context.Cause(n.lifetime), store.ErrCorrupt) {
+			_ = recover() // Raft panics at a failed read of the log, which has stopped the node already.
+		}
+	}()
 	ticker := time.NewTicker(replica.TickInterval) // it drops ticks while the process is paused
 	defer ticker.Stop()
 	var handoverDeadline <-chan time.Time
@@ -43,9 +50,18 @@ func (n *Node) runLoop(ctx context.Context, shutdown <-chan struct{}) error {
 		case <-ticker.C:
 			n.runQueuedEvents() // a timeout must not fire ahead of the messages that prevent it
 			n.core.Tick()
+			n.downIDs.Store(new(n.core.ListDownMembers()))
 			n.reads = slices.DeleteFunc(n.reads, func(r *read) bool { return r.ctx.Err() != nil })
 		}
 	}
+}
+
+// ListDownMembers is that of the core, as of the last tick. The caller must not modify the result.
+func (n *Node) ListDownMembers() []uint64 {
+	if ids := n.downIDs.Load(); ids != nil {
+		return *ids
+	}
+	return nil
 }
 
 func (n *Node) runQueuedEvents() {

@@ -3,7 +3,7 @@ package consensus
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 )
 
@@ -11,7 +11,9 @@ var (
 	proposalSeconds = newHistogram("proposal_seconds", "Time from a proposal to its result.")
 	logSyncSeconds  = newHistogram("log_sync_seconds", "Time to write and fsync one batch of the log.")
 	applySeconds    = newHistogram("apply_seconds", "Time to apply one batch of entries.")
+	checksumSeconds = newHistogram("checksum_seconds", "Time to compute the checksum of one range of the state.")
 
+	isDiverged   = newGauge("is_diverged", "1 if this member's state differs from that of a majority.")
 	currentTerm  = newGauge("term", "The Raft term. It rises with each election.")
 	appliedIndex = newGauge("applied_index", "The index of the last applied entry.")
 	isLeader     = newGauge("is_leader", "1 on the leader.")
@@ -21,6 +23,11 @@ var (
 	overloadedProposals = newCounter("overloaded_proposals_total", "Proposals refused because the queue was full.")
 	installedSnapshots  = newCounter("installed_snapshots_total", "State snapshots installed.")
 	snapshotTables      = newCounter("snapshot_tables_total", "Tables of state snapshots downloaded.")
+	checkedPasses       = newCounter("state_check_passes_total", "State checks that agreed with a majority and reached the end of the state.")
+
+	stateChecks = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "state_checks_total", Help: "Comparisons of a range of the state, by result: equal, different, no_majority or unanswered.",
+	}, []string{"result"})
 )
 
 const metricPrefix = "snapws_consensus_"

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/quillfern/snapws/internal/pebblefs"
+	"github.com/quillfern/snapws/internal/platform/pebblefs"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/consensus/store"
 	"github.com/quillfern/snapws/proto/pb"
@@ -79,6 +79,8 @@ type Config struct {
 	// to contact. It is ignored once the node is initialized.
 	InitialMembership *pb.Membership
 	StateMachine      StateMachine
+	// NormalizeValue, if not nil, returns the part of a row's value that state checks compare.
+	NormalizeValue func(key, value []byte) []byte
 	// Client reaches peers at "https://" + address over HTTP/1.1. Its Timeout is not used.
 	Client *http.Client
 	// CacheBytes bounds the state's block cache together with its two memtables of 64 MiB. The default is 224 MiB:
@@ -87,8 +89,9 @@ type Config struct {
 	// CheckpointBytes is the mean amount of log between flushes of the state. The default is 32 MiB.
 	CheckpointBytes int
 
-	fs         vfs.FS
-	tableBytes int // rows in one table of a snapshot
+	fs              vfs.FS
+	tableBytes      int // rows in one table of a snapshot
+	checkedRowCount int // rows in one state check
 }
 
 // Status is a member's current view. Membership is shared and must not be modified.
@@ -100,6 +103,8 @@ type Status struct {
 	IsRecovered bool
 	// IsDiskFull is set, and IsRecovered is not, while a write waits for disk space.
 	IsDiskFull bool
+	// IsDiverged is set, and IsRecovered and IsLeader are not, once a state check has found a difference from a majority.
+	IsDiverged bool
 	// IsRemoved is set on a former member, which can be stopped.
 	IsRemoved bool
 	// Membership is the applied one or, while the state is empty, the last known one.
@@ -114,6 +119,7 @@ type Node struct {
 	space     *pebblefs.SpaceGuard
 	transport *transport
 	sessions  *snapshotSessions
+	checker   *stateChecker
 
 	// lifetime ends when the node stops, with the failure as its cause.
 	lifetime context.Context
@@ -141,6 +147,7 @@ type Node struct {
 	applied        atomic.Pointer[appliedVersion]
 	status         atomic.Pointer[statusVersion]
 	known          atomic.Pointer[pb.KnownConfiguration]
+	downIDs        atomic.Pointer[[]uint64]
 }
 
 // appliedVersion is the visible state's position. superseded is closed when the state advances.
@@ -156,17 +163,27 @@ type statusVersion struct {
 }
 
 // Open loads a node's log and state, and waits for disk space until ctx ends. The caller must then call Run, which closes them.
-func Open(ctx context.Context, config Config) (_ *Node, err error) {
+func Open(ctx context.Context, config Config) (*Node, error) {
+	n, err := loadNode(ctx, config)
+	if errors.Is(err, store.ErrCorrupt) {
+		slog.Error("cannot load the Raft databases", "error", err)
+		return loadNode(ctx, config) // The store moves them aside.
+	}
+	return n, err
+}
+
+func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 224<<20)
 	config.CheckpointBytes = cmp.Or(config.CheckpointBytes, 32<<20)
 	config.tableBytes = cmp.Or(config.tableBytes, 32<<20)
+	config.checkedRowCount = cmp.Or(config.checkedRowCount, 1<<15)
 	config.fs = cmp.Or(config.fs, vfs.Default)
 	known, err := loadKnownConfiguration(config)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
-		config: config, bootID: rand.Uint64() | 1, sessions: &snapshotSessions{byMember: map[uint64]*snapshotSession{}},
+		config: config, bootID: rand.Uint64() | 1, checker: newStateChecker(), sessions: &snapshotSessions{byMember: map[uint64]*snapshotSession{}},
 		events: make(chan func(), 256), proposals: make(chan *proposal, maxProposalCount),
 		budget: semaphore.NewWeighted(maxProposalBytes), waiters: waiters{byIndex: map[uint64]*proposal{}},
 		writes: newQueue[*replica.Write](), committed: newQueue[*raftpb.Entry](),
@@ -193,6 +210,11 @@ func Open(ctx context.Context, config Config) (_ *Node, err error) {
 	if stored := applied.GetConfiguration().GetMembership(); stored != nil && stored.GetClusterId() != clusterID {
 		return nil, fmt.Errorf("it belongs to cluster %q, not %q", stored.GetClusterId(), clusterID)
 	}
+	if report, err := n.store.ReadDivergence(); err != nil {
+		return nil, err
+	} else if report != "" {
+		n.reportDivergence(report)
+	}
 	logState, err := n.store.ReadLogState()
 	if err != nil {
 		return nil, err
@@ -203,7 +225,9 @@ func Open(ctx context.Context, config Config) (_ *Node, err error) {
 	n.core, err = replica.New(replica.Options{
 		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known,
-		Limits: replica.Limits{MessageBytes: 1 << 20, InflightBytes: 2 << 20, ApplyBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20},
+		Limits: replica.Limits{
+			MessageBytes: 1 << 20, InflightBytes: 2 << 20, ApplyBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20,
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -225,6 +249,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.flushes.consume(workerContext, n.flushState) })
 	group.Go(func() error { return n.downloads.consume(workerContext, n.runDownloads) })
 	group.Go(func() error { return n.sessions.expireIdle(workerContext) })
+	group.Go(func() error { return n.runStateChecks(workerContext) })
 	group.Go(func() error { n.space.MaintainReserve(workerContext); return nil })
 	<-workerContext.Done()
 	n.usersMutex.Lock()
@@ -234,6 +259,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.publishStatus(replica.Status{})
 	n.users.Wait()
 	n.sessions.closeAll()
+	n.checker.discardQueue()
 	if err := context.Cause(n.lifetime); !errors.Is(err, ErrStopped) {
 		_ = n.store.Close() // it repeats the failure
 		return fmt.Errorf("consensus stopped: %w", err)
@@ -258,6 +284,7 @@ func (n *Node) Handler() http.Handler {
 	mux.Handle("POST "+streamPath, n.transport.checkPeer(n.transport.serveStream))
 	mux.Handle("POST "+snapshotOpenPath, n.transport.checkPeer(n.serveSnapshotOpen))
 	mux.Handle("POST "+snapshotTablePath, n.transport.checkPeer(n.serveSnapshotTable))
+	mux.Handle("POST "+checksumPath, n.transport.checkPeer(n.serveChecksum))
 	return mux
 }
 
@@ -271,6 +298,9 @@ func (n *Node) Status() Status {
 	}
 	if core.IsChangingLeader && core.LeaderID == 0 {
 		status.LeaderID, status.IsLeader = n.config.NodeID, true
+	}
+	if n.checker.isDiverged.Load() {
+		status.IsDiverged, status.IsRecovered, status.IsLeader = true, false, false
 	}
 	return status
 }
@@ -304,6 +334,9 @@ func (n *Node) WaitForOtherLeader(ctx context.Context, leaderID uint64) error {
 // View calls read with a consistent snapshot of the applied state. The state may be stale: call
 // ReadIndex or WaitApplied first.
 func (n *Node) View(read func(pebble.Reader) error) error {
+	if n.checker.isDiverged.Load() {
+		return ErrDiverged
+	}
 	if !n.addUser() {
 		return ErrStopped
 	}
@@ -335,6 +368,8 @@ func (n *Node) waitForIndex(ctx context.Context, index uint64) error {
 
 func (n *Node) checkServing() error {
 	switch {
+	case n.checker.isDiverged.Load():
+		return ErrDiverged
 	case n.space.IsWaiting():
 		return ErrDiskFull
 	case !n.status.Load().IsRecovered:

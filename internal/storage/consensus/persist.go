@@ -66,7 +66,13 @@ func (n *Node) installSnapshot() error {
 }
 
 func (n *Node) applyCommitted(ctx context.Context, committed []*raftpb.Entry) error {
-	for entries := range slices.Chunk(committed, maxApplyBatchCount) {
+	for len(committed) > 0 {
+		entries := committed[:min(len(committed), maxApplyBatchCount)]
+		// A check needs the state at exactly its index, so it ends a batch.
+		if index := slices.IndexFunc(entries, isCheckEntry); index >= 0 {
+			entries = entries[:index+1]
+		}
+		committed = committed[len(entries):]
 		applied, err := n.applyBatch(entries)
 		if err != nil {
 			return err
@@ -74,6 +80,11 @@ func (n *Node) applyCommitted(ctx context.Context, committed []*raftpb.Entry) er
 		n.post(ctx, func() { n.core.MarkApplied(entries, applied) })
 	}
 	return nil
+}
+
+func isCheckEntry(entry *raftpb.Entry) bool {
+	_, isCheck := replica.DecodeCheckEntry(entry)
+	return isCheck
 }
 
 func (n *Node) applyBatch(entries []*raftpb.Entry) (*pb.AppliedState, error) {
@@ -91,6 +102,9 @@ func (n *Node) applyBatch(entries []*raftpb.Entry) (*pb.AppliedState, error) {
 	}
 	n.publishApplied(applied)
 	n.waiters.resolve(results)
+	if startKey, isCheck := replica.DecodeCheckEntry(entries[len(entries)-1]); isCheck && len(results) > 0 {
+		n.queueStateCheck(applied, startKey)
+	}
 	applySeconds.Observe(time.Since(start).Seconds())
 	for _, entry := range entries {
 		n.unflushedBytes += max(len(entry.GetData()), minEntryBytes)

@@ -15,14 +15,15 @@ import (
 
 // proposal holds either a command's entry or a membership change.
 type proposal struct {
-	ctx     context.Context
-	entry   *raftpb.Entry
-	change  *pb.MembershipChange
-	term    uint64
-	release func() // returns the proposal's share of the budget
-	done    chan struct{}
-	result  any
-	err     error
+	ctx      context.Context
+	entry    *raftpb.Entry
+	change   *pb.MembershipChange
+	term     uint64
+	release  func() // returns the proposal's share of the budget
+	onQueued func()
+	done     chan struct{}
+	result   any
+	err      error
 }
 
 func (p *proposal) finish(result any, err error) {
@@ -35,10 +36,15 @@ func (p *proposal) finish(result any, err error) {
 // View shows it. ErrNotLeader, ErrOverloaded, ErrDiskFull and ErrTooLarge mean that it was certainly not
 // proposed. After any other error the outcome is unknown.
 func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
-	if len(command) > MaxCommandBytes {
-		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTooLarge, len(command), MaxCommandBytes)
+	return n.ProposeAndNotify(ctx, replica.NewCommandEntry(command), nil)
+}
+
+// ProposeAndNotify is Propose for a command's entry, and calls onQueued once no later proposal can precede this one in the log.
+func (n *Node) ProposeAndNotify(ctx context.Context, entry *raftpb.Entry, onQueued func()) (any, error) {
+	if commandBytes := len(entry.GetData()) - 1; commandBytes > MaxCommandBytes {
+		return nil, fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrTooLarge, commandBytes, MaxCommandBytes)
 	}
-	return n.submit(&proposal{ctx: ctx, entry: replica.NewCommandEntry(command)})
+	return n.submit(&proposal{ctx: ctx, entry: entry, onQueued: onQueued})
 }
 
 // AddMember adds member as a joining learner, which receives the log but does not vote. Like the
@@ -84,7 +90,9 @@ func (n *Node) submit(p *proposal) (any, error) {
 	}
 	p.done, p.release = make(chan struct{}), func() { n.budget.Release(weight) }
 	start := time.Now()
-	n.proposals <- p
+	if n.proposals <- p; p.onQueued != nil {
+		p.onQueued()
+	}
 	if _, err := receive(p.ctx, n, p.done); err != nil {
 		return nil, err
 	}

@@ -118,6 +118,9 @@ func (s *snapshotSessions) expireIdle(ctx context.Context) error {
 }
 
 func (n *Node) serveSnapshotOpen(writer http.ResponseWriter, _ *http.Request, from uint64) error {
+	if n.checker.isDiverged.Load() {
+		return ErrDiverged
+	}
 	snapshot := n.store.State().NewSnapshot()
 	applied, err := store.ReadApplied(snapshot)
 	if err != nil {
@@ -188,6 +191,9 @@ func (n *Node) runDownloads(ctx context.Context, sources []*pb.Member) error {
 
 // downloadSnapshot continues the download from source that is on disk, or else starts one.
 func (n *Node) downloadSnapshot(ctx context.Context, source laneKey) (*pb.AppliedState, error) {
+	if n.checker.isDiverged.Load() {
+		return nil, ErrDiverged
+	}
 	progress, err := n.store.ReadProgress()
 	if err != nil || progress.GetSourceId() != source.id {
 		if err := n.store.DiscardDownload(); err != nil {

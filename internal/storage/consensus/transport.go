@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,6 +34,10 @@ const (
 	keepaliveInterval = 250 * time.Millisecond
 	streamTimeout     = 3 * time.Second
 	redialInterval    = 10 * time.Millisecond
+	// The upgrade's response and one keepalive each paddingInterval have paddingBytes, which fill a jumbo frame. A link that
+	// drops large packets then carries no stream, so a leader behind it cannot stay one on heartbeats alone. See journal/partial-failures.md.
+	paddingInterval = time.Second
+	paddingBytes    = 9000
 
 	laneCapacity     = 4096
 	writeBufferBytes = 256 << 10
@@ -167,7 +172,7 @@ func (r *peerResponse) Read(buffer []byte) (int, error) {
 
 func (r *peerResponse) Close() { r.cancel(nil) }
 
-// errNotFound reports a snapshot session that its source no longer has.
+// errNotFound reports a snapshot session or a checksum that a member does not have.
 var errNotFound = errors.New("not found")
 
 func (t *transport) post(ctx context.Context, key laneKey, path string, body []byte) (_ *peerResponse, err error) {
@@ -253,12 +258,17 @@ func (t *transport) serveStream(writer http.ResponseWriter, request *http.Reques
 	group.Go(func() error {
 		ticker := time.NewTicker(keepaliveInterval)
 		defer ticker.Stop()
-		for data := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: snapws-consensus\r\n\r\n"; ; data = "\x00" {
+		padding := strings.Repeat("0", paddingBytes)
+		data := "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: snapws-consensus\r\nSnapws-Padding: " + padding + "\r\n\r\n"
+		for elapsed := keepaliveInterval; ; elapsed += keepaliveInterval {
 			if _, err := io.WriteString(connection, data); err != nil {
 				return err
 			}
 			if _, err := receive(ctx, n, ticker.C); err != nil {
 				return err
+			}
+			if data = padding[:1]; elapsed%paddingInterval == 0 {
+				data = padding
 			}
 		}
 	})

@@ -21,7 +21,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -29,11 +28,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/metrics"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/retry"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -98,7 +98,8 @@ type Collector struct {
 	chunks  ChunkClient
 	indexes IndexLoader
 
-	forcedSlots *semaphore.Weighted
+	// reserveSlot admits one compaction to the nodes' reserves.
+	forcedSlots, reserveSlot *semaphore.Weighted
 	// The rest belongs to Run.
 	limits     limits
 	retryTimes *simplelru.LRU[id.Workspace, time.Time]
@@ -111,7 +112,7 @@ func New(nodeID uint64, replica Replica, chunks ChunkClient, indexes IndexLoader
 	retryTimes, _ := simplelru.NewLRU[id.Workspace, time.Time](maxDueWorkspaces, nil) // It fails only for a size below 1.
 	return &Collector{
 		nodeID: nodeID, replica: replica, chunks: chunks, indexes: indexes,
-		forcedSlots: semaphore.NewWeighted(maxForcedPasses), retryTimes: retryTimes,
+		forcedSlots: semaphore.NewWeighted(maxForcedPasses), reserveSlot: semaphore.NewWeighted(1), retryTimes: retryTimes,
 		limits: limits{rate.NewLimiter(copiedBytesPerSecond, maxSliceBytes), rate.NewLimiter(commandsPerSecond, 1)},
 	}
 }
@@ -204,7 +205,11 @@ func (c *Collector) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo,
 		}
 		for request := (&pb.ListWorkspacesRequest{}); ; request.After = workspaces[len(workspaces)-1].GetName() {
 			page, err := view.ListWorkspaces(request)
-			if workspaces = append(workspaces, page.GetWorkspaces()...); !page.GetMore() {
+			if workspaces = append(workspaces, page.GetWorkspaces()...); err != nil {
+				return err
+			} else if !page.GetMore() {
+				hidden, err := view.ListHiddenWorkspaces()
+				workspaces = append(workspaces, hidden...)
 				return err
 			}
 		}
@@ -218,13 +223,12 @@ func (c *Collector) CollectWorkspace(ctx context.Context, workspaceID id.Workspa
 }
 
 func (c *Collector) forcePass(ctx context.Context, workspaceID id.Workspace, freed *atomic.Int64) error {
-	delays := backoff.NewExponentialBackOff()
-	delays.InitialInterval = 100 * time.Millisecond
-	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+	policy := retry.Policy{InitialDelay: 100 * time.Millisecond, MaxDelay: time.Minute, Multiplier: 1.5, MaxAttemptCount: maxForcedAttempts}
+	err := policy.RunAttempts(ctx, func() error {
 		freedBytes, err := c.CollectWorkspace(ctx, workspaceID)
 		freed.Add(freedBytes)
-		return struct{}{}, err
-	}, backoff.WithBackOff(delays), backoff.WithMaxTries(maxForcedAttempts), backoff.WithMaxElapsedTime(0))
+		return err
+	})
 	if err != nil {
 		// A repeated collection is harmless, whatever became of the commands of this one.
 		return apierror.New(apierror.Unavailable, "%v", err)

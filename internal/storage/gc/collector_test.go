@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
@@ -159,8 +159,11 @@ func (u *uploadCounter) Upload(ctx context.Context, refs []chunk.Ref, read packc
 
 func TestSharedPacksAreCopiedOnlyToSaveSpace(t *testing.T) {
 	c := newChurner(t, time.Second, 100, 2048)
-	forkID, forkTexts := statetest.NewID(), slices.Clone(c.texts)
-	c.Accept(statetest.NewCommand(&pb.ForkWorkspace{Source: "w", Name: "f", WorkspaceId: forkID}))
+	forkID, forkTexts, delta := statetest.NewID(), slices.Clone(c.texts), statetest.NewDelta(c.texts...)
+	packs, err := c.GetView().ListWorkspacePacks(c.workspaceID)
+	require.NoError(t, err)
+	delta.InlineChunks, delta.Packs = nil, packs
+	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "f", WorkspaceId: forkID, Payload: &pb.Payload{Delta: delta}}))
 	deleteFiles := func(first, end int) {
 		var deletions []string
 		for i := first; i < end; i++ {

@@ -7,8 +7,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -79,19 +80,24 @@ func (p *pass) run(ctx context.Context, expiry state.Expiry) error {
 	if err != nil {
 		return err
 	}
+	if p.inventory.PurgeIndex != expiry.PurgeIndex {
+		return apierror.New(apierror.Busy, "a purge started or finished during the pass")
+	}
 	rounds, err := p.planCompaction(ctx, marks)
 	if err != nil {
 		return err
 	}
-	for _, round := range rounds {
-		if err := p.compact(ctx, round); err != nil {
-			return err
-		}
+	if err := p.compactRounds(ctx, rounds); err != nil {
+		return err
 	}
-	if expiry.IsIdle {
-		return nil
+	if !expiry.IsIdle {
+		err = p.submit(ctx, &pb.Command{Operation: &pb.Command_FinishCollection{FinishCollection: expiry.Finish}})
 	}
-	return p.submit(ctx, &pb.Command{Operation: &pb.Command_FinishCollection{FinishCollection: expiry.Finish}})
+	// A stage that is older than the purge keeps sources out of the inventory.
+	if err == nil && expiry.PurgeIndex != 0 && p.inventory.SweepIndex > expiry.PurgeIndex && !expiry.IsTruncated {
+		err = p.submit(ctx, newFinishPurge(p.workspaceID, expiry.PurgeIndex))
+	}
+	return err
 }
 
 // submit returns once this node has applied the command.
@@ -137,11 +143,11 @@ func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) 
 
 // compact copies the live chunks of the sources into new packs, and then removes the sources.
 // The head's chunks get their own packs, in path order, so that a cold mount reads no history.
-func (p *pass) compact(ctx context.Context, sources []*source) error {
+func (p *pass) compact(ctx context.Context, sources []*source, upload uploadFunc) error {
 	var added []*pb.Pack
 	for _, refs := range orderChunks(sources) {
 		for _, slice := range splitBySize(refs, maxSliceBytes, func(ref chunk.Ref) int { return ref.Size }) {
-			packs, err := p.copyChunks(ctx, slice)
+			packs, err := p.copyChunks(ctx, slice, upload)
 			if err != nil {
 				return err
 			}
@@ -157,7 +163,7 @@ func (p *pass) compact(ctx context.Context, sources []*source) error {
 	return nil
 }
 
-func (p *pass) copyChunks(ctx context.Context, refs []chunk.Ref) ([]*pb.Pack, error) {
+func (p *pass) copyChunks(ctx context.Context, refs []chunk.Ref, upload uploadFunc) ([]*pb.Pack, error) {
 	size := 0
 	for _, ref := range refs {
 		size += ref.Size
@@ -175,7 +181,7 @@ func (p *pass) copyChunks(ctx context.Context, refs []chunk.Ref) ([]*pb.Pack, er
 	}); err != nil {
 		return nil, err
 	}
-	return p.chunks.Upload(ctx, refs, func(index int, _ []byte) ([]byte, error) { return contents[refs[index].Hash], nil })
+	return upload(packclient.WithOwner(ctx, p.workspaceID.Bytes()), refs, func(index int, _ []byte) ([]byte, error) { return contents[refs[index].Hash], nil })
 }
 
 func (p *pass) swapSources(ctx context.Context, added []*pb.Pack, sources []*source) error {

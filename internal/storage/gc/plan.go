@@ -6,8 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -70,6 +71,16 @@ func (s *markSet) claim(hash chunk.Hash) (order uint32, isKept bool) {
 	return old.order, !old.isClaimed
 }
 
+// isFullyClaimed reports whether the claimed copies cover every retained generation.
+func (s *markSet) isFullyClaimed() bool {
+	for _, mark := range s.marks {
+		if !mark.isClaimed {
+			return false
+		}
+	}
+	return s.isComplete
+}
+
 // A source is a pack or an inline chunk that a compaction can replace.
 type source struct {
 	// pack is nil for an inline chunk.
@@ -114,8 +125,12 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 	slices.SortStableFunc(p.inventory.Packs, func(a, b *pb.PackRecord) int {
 		return cmp.Or(cmp.Compare(b.ReferenceCount, a.ReferenceCount), cmp.Compare(b.Pack.Size, a.Pack.Size))
 	})
-	var packs, selected []*source
+	var packs, lost, selected []*source
 	for _, record := range p.inventory.Packs {
+		if redundancy.IsLost(p.replica.GetMembership(), record.Pack) {
+			lost = append(lost, &source{pack: record, storedBytes: record.Pack.Size})
+			continue
+		}
 		index, err := p.indexes.LoadIndex(ctx, record.Pack)
 		if err != nil {
 			return nil, err
@@ -130,7 +145,14 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 		}
 		selected = append(selected, source)
 	}
+	// A lost pack may be partly readable, and a backup may have it. It stays while a retained chunk is nowhere else.
+	if len(lost) > 0 && marks.isFullyClaimed() {
+		selected = append(selected, lost...)
+	}
 	selectSparsePacks(packs)
+	for _, source := range packs {
+		source.isSelected = source.isSelected || p.inventory.PurgeIndex != 0 && slices.Contains(source.isKept, false)
+	}
 	selectFragmentedPacks(packs)
 	selectSmallPacks(packs, slices.Concat(selected, packs))
 	for _, source := range packs {

@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
@@ -140,7 +141,9 @@ func TestStageSurvivesCollectionBetweenItsBatchesAndItsCommit(t *testing.T) {
 	runAtEachStep(t, func(f fixture, _ bool) (func(), error) {
 		mount, stageID := f.Open("w", 0), statetest.NewID()
 		for batchIndex, delta := range []*pb.Delta{f.MoveToPack(statetest.NewDelta(oldTexts[0])), statetest.NewDelta(oldTexts[1])} {
-			f.Accept(statetest.NewCommand(&pb.StageDelta{StageId: stageID, BatchIndex: uint32(batchIndex), MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Delta: delta}))
+			f.Accept(statetest.NewCommand(&pb.StageDelta{
+				StageId: stageID, BatchIndex: uint32(batchIndex), MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Delta: delta,
+			}))
 		}
 		commit := mount.NewCommit(nil)
 		commit.GetCommit().Payload = &pb.Payload{StageId: stageID, BatchCount: 2}
@@ -180,40 +183,114 @@ func TestForkSurvivesTheDeletionOfItsParent(t *testing.T) {
 		f.Accept(statetest.NewCommand(&pb.ForkWorkspace{Source: "w", Name: "f", WorkspaceId: forkID}))
 		f.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: "w"}))
 		f.Advance(time.Minute)
-		require.Equal(f.T, 1, f.CountRecords()["W"])
+		require.Equal(f.T, string(apierror.NotFound), f.Apply(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w"})).Error.GetCode())
 		return func() { requireContent(f.Cluster, forkID, 0, headTexts...) }, nil
+	})
+}
+
+func TestDeletedBaseShrinksToItsPinnedGenerationAndEndsWithItsLastFork(t *testing.T) {
+	runAtEachStep(t, func(f fixture, _ bool) (func(), error) {
+		forkID := f.Fork("w", 0, "f")
+		f.Commit("w", f.MoveToPack(statetest.NewDelta("inline=later", "later=later")))
+		f.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: "w"}))
+		f.Advance(time.Minute)
+		checkCount := 0
+		return func() {
+			requireContent(f.Cluster, forkID, 0, headTexts...)
+			if checkCount++; checkCount < 2 {
+				return
+			}
+			counts := f.CountRecords()
+			// The third row is the pinned generation's own tombstone.
+			require.Equal(f.T, []int{2, 3, 0}, []int{counts["g"], counts["r"], counts["i"]})
+			for _, content := range []string{"later", "old in a pack"} {
+				refs := []chunk.Ref{{Hash: chunk.ComputeHash([]byte(content)), Size: len(content)}}
+				err := f.ReadChunks(f.T.Context(), id.Workspace(forkID), 0, refs, func(chunk.Hash, []byte) error { return nil })
+				require.True(f.T, apierror.HasCode(err, apierror.NotFound), content)
+			}
+			f.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: "f"}))
+			f.Advance(time.Minute)
+			f.Advance(time.Minute)
+			counts = f.CountRecords()
+			require.Zero(f.T, counts["W"]+counts["g"]+counts["r"]+counts["b"]+counts["P"]+counts["C"])
+		}, nil
+	})
+}
+
+// Every workspace of a chain deletes one file and is then deleted itself, while a pass over the root is at any step.
+func TestFileThatAForkDeletedNeverReturns(t *testing.T) {
+	runAtEachStep(t, func(f fixture, _ bool) (func(), error) {
+		const length = 10
+		var texts []string
+		for index := range length {
+			texts = append(texts, fmt.Sprintf("z%d=%d", index, index))
+		}
+		f.Commit("w", statetest.NewDelta(texts...))
+		var leafIDs [][]byte
+		for index, parent := 0, "w"; index < length; index++ {
+			name := fmt.Sprint("chain", index)
+			f.Fork(parent, 0, name)
+			f.Commit(name, statetest.NewDelta(fmt.Sprint("-z", index)))
+			f.Commit(name, nil)
+			leafIDs = append(leafIDs, f.Fork(name, 0, fmt.Sprint("leaf", index)))
+			f.Commit(fmt.Sprint("leaf", index), nil)
+			f.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: parent}))
+			parent = name
+		}
+		f.Advance(time.Minute)
+		return func() {
+			for index, leafID := range leafIDs {
+				requireContent(f.Cluster, leafID, 0, slices.Concat(headTexts, texts[index+1:])...)
+			}
+		}, nil
 	})
 }
 
 func TestForkSurvivesCollectionBetweenItsSteps(t *testing.T) {
 	t.Parallel()
-	for collectedStep := range 6 {
-		c := statetest.New(t)
-		c.Configure(time.Second, 24*time.Hour)
-		c.Create("w")
-		var texts []string
-		for i := range 3000 {
-			texts = append(texts, fmt.Sprintf("%04d=%d", i, i))
-		}
-		// Half of the chunks are inline and half are in their own packs, so each phase of the fork takes two steps or more.
-		for batch := range slices.Chunk(texts, 500) {
-			delta := statetest.NewDelta(batch...)
-			for _, inline := range delta.InlineChunks[250:] {
-				delta.Packs = append(delta.Packs, c.MoveToPack(&pb.Delta{InlineChunks: []*pb.InlineChunk{inline}}).Packs...)
+	for index := range 12 {
+		t.Run(fmt.Sprint(index), func(t *testing.T) {
+			t.Parallel()
+			// A fork copies everything before version 2, and since then the layers above the root of a full chain.
+			c, collectedStep, isChain := statetest.NewAtVersion1(t), index/2, index%2 == 1
+			if isChain {
+				c.RaiseFormatVersion()
 			}
-			delta.InlineChunks = delta.InlineChunks[:250]
-			c.Commit("w", delta)
-		}
-		fork := statetest.NewCommand(&pb.ForkWorkspace{Source: "w", Name: "f", WorkspaceId: statetest.NewID()})
-		for step := 0; step < collectedStep; step++ {
-			require.True(t, c.Step(fork).InProgress)
-		}
-		if collectedStep > 0 {
-			c.Commit("w", statetest.NewDelta("-0000", "-0499"))
-		}
-		c.Advance(time.Minute)
-		collectAll(c)
-		requireContent(c, c.Accept(fork).Workspace.Id, 1, texts...)
+			c.Configure(time.Second, 24*time.Hour)
+			var texts []string
+			if isChain {
+				c.Create("0")
+				for depth, name := range []string{"1", "2", "3", "w"} {
+					texts = append(texts, fmt.Sprintf("+%d=layer %d", depth, depth))
+					c.Commit(fmt.Sprint(depth), statetest.NewDelta(texts[depth]))
+					c.Fork(fmt.Sprint(depth), 0, name)
+				}
+			} else {
+				c.Create("w")
+			}
+			for i := range 3000 {
+				texts = append(texts, fmt.Sprintf("%04d=%d", i, i))
+			}
+			// Half of the chunks are inline and half are in their own packs, so each phase of the fork takes two steps or more.
+			for batch := range slices.Chunk(texts[len(texts)-3000:], 500) {
+				delta := statetest.NewDelta(batch...)
+				for _, inline := range delta.InlineChunks[250:] {
+					delta.Packs = append(delta.Packs, c.MoveToPack(&pb.Delta{InlineChunks: []*pb.InlineChunk{inline}}).Packs...)
+				}
+				delta.InlineChunks = delta.InlineChunks[:250]
+				c.Commit("w", delta)
+			}
+			fork := statetest.NewCommand(&pb.ForkWorkspace{Source: "w", Name: "f", WorkspaceId: statetest.NewID()})
+			for step := 0; step < collectedStep; step++ {
+				require.True(t, c.Step(fork).InProgress)
+			}
+			if collectedStep > 0 {
+				c.Commit("w", statetest.NewDelta("-0000", "-0499"))
+			}
+			c.Advance(time.Minute)
+			collectAll(c)
+			requireContent(c, c.Accept(fork).Workspace.Id, 1, texts...)
+		})
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+
+	"github.com/quillfern/snapws/internal/cluster/packclient"
 )
 
 type roundTripperFunc func(*http.Request) (*http.Response, error)
@@ -41,7 +43,7 @@ func (p *Pacer) WrapHandler(next http.Handler) http.Handler {
 		if ctx := request.Context(); p.streams.hasStreams.Load() && request.Header.Get("Upgrade") == "" {
 			request = request.WithContext(ctx)
 			request.Body = p.wrapBody(ctx, &p.ingress, request.Body, request.ContentLength)
-			writer = &pacedWriter{writer, transfer{ctx: ctx, pacer: p, direction: &p.egress}}
+			writer = &pacedWriter{writer, transfer{ctx: ctx, pacer: p, direction: &p.egress, isExempt: request.Header.Get(packclient.WaitingReadHeader) != ""}}
 		}
 		next.ServeHTTP(writer, request)
 	})

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
 const (
@@ -59,10 +59,10 @@ type Pacer struct {
 }
 
 type direction struct {
-	// turn admits one waiter to the limiter at a time, so that a new rate or a pause applies to all others.
-	turn      *semaphore.Weighted
-	limiter   *rate.Limiter
-	byteCount atomic.Int64
+	// waiterSlot admits one waiter to the limiter at a time, so that a new rate or a pause applies to all others.
+	waiterSlot *semaphore.Weighted
+	limiter    *rate.Limiter
+	byteCount  atomic.Int64
 	// throughput is a moving average. It is used only by Run.
 	throughput float64
 }
@@ -71,7 +71,7 @@ type direction struct {
 func New() *Pacer {
 	p := &Pacer{wakeup: make(chan struct{}, 1)}
 	for _, d := range []*direction{&p.egress, &p.ingress} {
-		d.turn, d.limiter = semaphore.NewWeighted(1), rate.NewLimiter(initialRate, minBurstBytes)
+		d.waiterSlot, d.limiter = semaphore.NewWeighted(1), rate.NewLimiter(initialRate, minBurstBytes)
 	}
 	return p
 }
@@ -132,6 +132,8 @@ type transfer struct {
 	pacer     *Pacer
 	direction *direction
 	byteCount int
+	// isExempt is set for the response to a read that a run waits for. It is at most one frame.
+	isExempt bool
 }
 
 // waitForPiece takes at most pieceBytes. The first piece counts but never waits, so small requests keep their latency.
@@ -142,14 +144,14 @@ func (t *transfer) waitForPiece(byteCount int) error {
 	default:
 	}
 	defer d.byteCount.Add(int64(byteCount))
-	if t.byteCount += byteCount; t.byteCount <= pieceBytes {
+	if t.byteCount += byteCount; t.byteCount <= pieceBytes || t.isExempt {
 		d.limiter.AllowN(time.Now(), byteCount)
 		return nil
 	}
-	if err := d.turn.Acquire(t.ctx, 1); err != nil {
+	if err := d.waiterSlot.Acquire(t.ctx, 1); err != nil {
 		return err
 	}
-	defer d.turn.Release(1)
+	defer d.waiterSlot.Release(1)
 	for t.pacer.isPaused.Load() && t.ctx.Err() == nil {
 		time.Sleep(tickInterval / 4)
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxAcknowledgementDelay is added to a connection's lowest round trip. It exceeds the 40 ms of a delayed ACK.
-	maxAcknowledgementDelay = 45 * time.Millisecond
+	// maxAcknowledgementDelay is added to a connection's lowest round trip. A delayed ACK takes 40 ms, and up to 49 ms with the timer's slack.
+	maxAcknowledgementDelay = 55 * time.Millisecond
 	// timelyPeriod is how long one timely acknowledgement shows that this node's own link is clear.
 	// It exceeds Raft's heartbeat interval by a tick, so a single dead or congested peer pauses nothing on the leader.
 	timelyPeriod = 75 * time.Millisecond

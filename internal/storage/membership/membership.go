@@ -19,8 +19,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -51,6 +51,8 @@ type Group interface {
 type Packs interface {
 	ScanCatalog(context.Context, func(*pb.Pack, pack.Layout) error) error
 	ListWritableMembers(context.Context) []*pb.Member
+	ListRunningMembers(context.Context) []*pb.Member
+	CheckIntact(context.Context, *pb.Membership, *pb.Pack) error
 }
 
 // Controller starts changes, and completes them while this node leads.
@@ -59,14 +61,14 @@ type Controller struct {
 	packs Packs
 	// mutex makes each check and the change that depends on it one step.
 	mutex sync.Mutex
-	// obstacle says why Run has not completed the pending changes.
-	obstacle atomic.Pointer[string]
+	// blockReason says why Run has not completed the pending changes.
+	blockReason atomic.Pointer[string]
 }
 
 // New returns a Controller.
 func New(group Group, packs Packs) *Controller {
 	controller := &Controller{group: group, packs: packs}
-	controller.obstacle.Store(new("the first check of the catalog"))
+	controller.blockReason.Store(new("the first check of the catalog"))
 	return controller
 }
 
@@ -80,13 +82,13 @@ func (c *Controller) Run(ctx context.Context) error {
 		}
 		startTime := time.Now()
 		isPending := slices.ContainsFunc(c.group.GetMembership().GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != voter })
-		obstacle := "the next check of the catalog"
+		blockReason := "the next check of the catalog"
 		if isPending && c.group.CheckLeader() == nil {
 			if err := c.completeChanges(ctx); err != nil {
-				obstacle = err.Error()
+				blockReason = err.Error()
 			}
 		}
-		c.obstacle.Store(&obstacle)
+		c.blockReason.Store(&blockReason)
 		delay = min(max(minCheckInterval, 5*time.Since(startTime)), 5*time.Second)
 	}
 }
@@ -131,28 +133,53 @@ func (c *Controller) readMembership(ctx context.Context) (*pb.Membership, error)
 	return c.group.GetMembership(), err
 }
 
-// checkBackfilled fails as unavailable unless every pack is durable under membership without its leaving members.
+// checkBackfilled fails as unavailable unless every pack stays durable when the leaving members of membership are removed.
+// It skips lost packs. The packs that the change would take a shard from must also be intact without it.
 func (c *Controller) checkBackfilled(ctx context.Context, membership *pb.Membership) error {
+	current := c.group.GetMembership()
+	staying := &pb.Membership{
+		Members: slices.DeleteFunc(slices.Clone(membership.GetMembers()), func(member *pb.Member) bool { return member.GetStatus() == leaving }),
+	}
+	isDropped := func(shard *pb.Shard) bool {
+		return redundancy.FindMember(current, shard.GetNodeId()) != nil && redundancy.FindMember(staying, shard.GetNodeId()) == nil
+	}
 	pendingCount := 0
+	var shrinking []*pb.Pack
 	err := c.packs.ScanCatalog(ctx, func(record *pb.Pack, _ pack.Layout) error {
-		if !redundancy.IsDurable(membership, record, func(_ *pb.Shard, member *pb.Member) bool { return member.GetStatus() != leaving }) {
+		switch {
+		case redundancy.IsLost(current, record):
+		case !redundancy.IsDurableAfterRemovals(membership, record):
 			pendingCount++
+		case slices.ContainsFunc(record.GetShards(), isDropped):
+			shrinking = append(shrinking, record)
 		}
 		return nil
 	})
 	if err == nil && pendingCount > 0 {
 		err = apierror.New(apierror.Unavailable, "the backfill of %d packs", pendingCount)
 	}
+	for index := 0; err == nil && index < len(shrinking); index++ {
+		if damage := c.packs.CheckIntact(ctx, staying, shrinking[index]); damage != nil {
+			err = apierror.New(apierror.Unavailable, "a repair: %v", damage.Error())
+		}
+	}
 	return err
 }
 
-// checkWritable refuses a target under which uploads would fail, because fewer than f + 1 staying members accept shards now.
-func (c *Controller) checkWritable(ctx context.Context, target *pb.Membership) error {
-	writable := slices.DeleteFunc(c.packs.ListWritableMembers(ctx), func(member *pb.Member) bool {
-		return redundancy.FindMember(target, member.GetId()).GetStatus() == leaving
-	})
+// checkRunning refuses a join unless f + 1 members of target are running. They may be full: a join is the way to more space.
+func (c *Controller) checkRunning(ctx context.Context, target *pb.Membership) error {
+	if runningCount, requiredCount := len(c.packs.ListRunningMembers(ctx)), redundancy.CountToleratedFailures(target)+1; runningCount < requiredCount {
+		return apierror.New(apierror.Unavailable, "the change requires %d other storage nodes that are running, and there are %d", requiredCount, runningCount)
+	}
+	return nil
+}
+
+// checkWritable refuses the removal of a member if uploads would then fail, because fewer than f + 1 others accept shards now.
+func (c *Controller) checkWritable(ctx context.Context, target *pb.Membership, removedID uint64) error {
+	writable := slices.DeleteFunc(c.packs.ListWritableMembers(ctx), func(member *pb.Member) bool { return member.GetId() == removedID })
 	if requiredCount := redundancy.CountToleratedFailures(target) + 1; len(writable) < requiredCount {
-		return apierror.New(apierror.Unavailable, "the change requires %d other storage nodes that are running and have free space, and there are %d", requiredCount, len(writable))
+		return apierror.New(apierror.Unavailable, "the change requires %d other storage nodes that are running and have free space, and there are %d",
+			requiredCount, len(writable))
 	}
 	return nil
 }
@@ -160,7 +187,7 @@ func (c *Controller) checkWritable(ctx context.Context, target *pb.Membership) e
 func (c *Controller) describeProgress(isComplete func(*pb.Membership) bool) *pb.MembershipProgress {
 	progress := &pb.MembershipProgress{Membership: c.group.GetMembership()}
 	if !isComplete(progress.Membership) {
-		progress.WaitingFor = *c.obstacle.Load()
+		progress.WaitingFor = *c.blockReason.Load()
 	}
 	return progress
 }
@@ -174,13 +201,14 @@ func (c *Controller) AddMember(ctx context.Context, request *pb.AddMemberRequest
 		return nil, err
 	}
 	added := &pb.Member{
-		Id: request.GetMember().GetId(), Name: request.GetMember().GetName(), Zone: request.GetMember().GetZone(), Address: request.GetMember().GetAddress(), Status: joining,
+		Id: request.GetMember().GetId(), Name: request.GetMember().GetName(),
+		Zone: request.GetMember().GetZone(), Address: request.GetMember().GetAddress(), Status: joining,
 	}
 	switch existing := redundancy.FindMember(membership, added.Id); {
 	case existing == nil:
 		err = c.group.CheckRunning(ctx, added)
 		if err == nil {
-			err = c.checkWritable(ctx, &pb.Membership{Members: append(slices.Clone(membership.GetMembers()), added)})
+			err = c.checkRunning(ctx, &pb.Membership{Members: append(slices.Clone(membership.GetMembers()), added)})
 		}
 		if err == nil {
 			err = c.group.AddMember(ctx, added)
@@ -213,7 +241,7 @@ func (c *Controller) RemoveMember(ctx context.Context, request *pb.RemoveMemberR
 		switch member := target.Members[index]; member.GetStatus() {
 		case voter:
 			member.Status = leaving
-			if err = c.checkWritable(ctx, target); err == nil {
+			if err = c.checkWritable(ctx, target, member.GetId()); err == nil {
 				err = c.group.MarkLeaving(ctx, member.GetId())
 			}
 		case joining:

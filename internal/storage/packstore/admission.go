@@ -11,15 +11,15 @@ import (
 
 const (
 	admissionTimeout = 250 * time.Millisecond
-	// maxSmallUploadSize separates the packs of ordinary commits from those of imports.
-	maxSmallUploadSize = 4 << 20
+	// queuedUploadTimeout applies instead to an upload whose client sends the body only after admission.
+	queuedUploadTimeout = time.Second
 )
 
 // admission has one limit for each class of request, so that imports and cold mounts never take
-// the slots that a commit needs: small uploads, and index reads by storage nodes.
-// A transfer holds 256 KiB and a resolve about 4 MiB, which makes under 250 MiB in all.
+// the slots that a commit needs: small uploads, and index reads by storage nodes. Reads that a run waits for have their own too.
+// A transfer holds 256 KiB and a resolve about 4 MiB, which makes under 300 MiB in all.
 type admission struct {
-	smallUploads, largeUploads, executorReads, storageReads, resolves requestClass
+	smallUploads, largeUploads, executorReads, waitingReads, storageReads, resolves requestClass
 }
 
 func newAdmission() admission {
@@ -30,7 +30,7 @@ func newAdmission() admission {
 	return admission{
 		smallUploads: newClass("small_upload", 64), largeUploads: newClass("large_upload", 24),
 		executorReads: newClass("executor_read", 128), storageReads: newClass("storage_read", 128),
-		resolves: newClass("resolve", 32),
+		waitingReads: newClass("waiting_read", 64), resolves: newClass("resolve", 32),
 	}
 }
 
@@ -42,8 +42,12 @@ type requestClass struct {
 
 // admitRequest waits briefly for a slot, and otherwise fails as busy.
 func (c requestClass) admitRequest(ctx context.Context) (release func(), err error) {
+	return c.acquireSlot(ctx, admissionTimeout)
+}
+
+func (c requestClass) acquireSlot(ctx context.Context, timeout time.Duration) (release func(), err error) {
 	if !c.slots.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if c.slots.Acquire(ctx, 1) != nil {
 			rejectedCount.WithLabelValues(c.name).Inc()

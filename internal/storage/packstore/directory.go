@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/pack"
 )
 
 const (
@@ -31,6 +31,8 @@ const (
 	// The headroom is the disk space that only the log and the state may use: a twentieth of the disk, within these limits.
 	minHeadroom = 16 << 20
 	maxHeadroom = 2 << 30
+	// A rewrite that frees space may use the headroom down to a two-hundredth of the disk, or to this.
+	maxReserveHeadroom = 64 << 20
 )
 
 // shardDirectory holds one immutable file per shard. A file under its final name is complete and fsynced.
@@ -50,12 +52,14 @@ type shardDirectory struct {
 	isDamaged map[pack.ShardID]bool
 	// storedClocks has the clock of this boot's latest receipt for a shard, until the upload horizon passes it.
 	storedClocks map[pack.ShardID]int64
+	// owners has the packclient.OwnerHeader of those shards.
+	owners map[pack.ShardID]string
 }
 
 func openShardDirectory(fileSystem vfs.FS, path string, onDamage func()) (*shardDirectory, error) {
 	d := &shardDirectory{
 		fs: fileSystem, path: path, onDamage: onDamage,
-		isLocked: map[pack.ShardID]bool{}, isDamaged: map[pack.ShardID]bool{}, storedClocks: map[pack.ShardID]int64{},
+		isLocked: map[pack.ShardID]bool{}, isDamaged: map[pack.ShardID]bool{}, storedClocks: map[pack.ShardID]int64{}, owners: map[pack.ShardID]string{},
 	}
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	if err := d.fs.MkdirAll(path, 0o700); err != nil {
@@ -95,20 +99,20 @@ func (d *shardDirectory) lockShard(shardID pack.ShardID) (unlock func(), ok bool
 	}, true
 }
 
-// getAvailableBytes returns the space that new shards may use.
-func (d *shardDirectory) getAvailableBytes() (int64, error) {
+// getAvailableBytes returns the space that new shards may use, without and with the reserve.
+func (d *shardDirectory) getAvailableBytes() (available, withReserve int64, err error) {
 	usage, err := d.fs.GetDiskUsage(d.path)
 	if err != nil {
-		return 0, fmt.Errorf("read the free space of %q: %w", d.path, err)
+		return 0, 0, fmt.Errorf("read the free space of %q: %w", d.path, err)
 	}
-	headroom := min(max(int64(usage.TotalBytes/20), minHeadroom), maxHeadroom)
-	available := int64(usage.AvailBytes) - headroom - d.reservedBytes.Load()
+	free := int64(usage.AvailBytes) - d.reservedBytes.Load()
+	available = free - min(max(int64(usage.TotalBytes/20), minHeadroom), maxHeadroom)
 	availableDiskBytes.Set(float64(max(0, available)))
-	return available, nil
+	return available, free - min(int64(usage.TotalBytes/200), maxReserveHeadroom), nil
 }
 
 // writeShard stores a shard durably and returns the clock of its receipt. source is positioned after the header.
-func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, getClock func() int64) (int64, error) {
+func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, usesReserve bool, getClock func() int64) (int64, error) {
 	unlock, ok := d.lockShard(header.ID)
 	if !ok {
 		return 0, apierror.New(apierror.Busy, "shard %s is being written or deleted", header.ID)
@@ -116,9 +120,9 @@ func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, g
 	defer unlock()
 	d.reservedBytes.Add(header.GetFileSize())
 	defer d.reservedBytes.Add(-header.GetFileSize())
-	if available, err := d.getAvailableBytes(); err != nil {
+	if available, withReserve, err := d.getAvailableBytes(); err != nil {
 		return 0, err
-	} else if available < 0 {
+	} else if available < 0 && (!usesReserve || withReserve < 0) {
 		return 0, apierror.New(apierror.NoSpace, "the disk has no room for a shard of %d bytes: %d more bytes are required", header.GetFileSize(), -available)
 	}
 
@@ -153,7 +157,7 @@ func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, heade
 	if _, err := pack.ReadShardHeader(source, header.ID); err != nil {
 		return err
 	}
-	_, err = d.writeShard(header, source, getClock)
+	_, err = d.writeShard(header, source, false, getClock)
 	return err
 }
 
@@ -291,4 +295,8 @@ func (d *shardDirectory) forgetReceipts(horizon int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	maps.DeleteFunc(d.storedClocks, func(_ pack.ShardID, clock int64) bool { return clock < horizon })
+	maps.DeleteFunc(d.owners, func(shardID pack.ShardID, _ string) bool {
+		_, hasReceipt := d.storedClocks[shardID]
+		return !hasReceipt
+	})
 }

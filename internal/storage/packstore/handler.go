@@ -15,12 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
-	"github.com/quillfern/snapws/internal/redundancy"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -66,11 +66,13 @@ func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, 
 	if err != nil {
 		return nil, err
 	}
-	class := s.admission.largeUploads
-	if request.ContentLength <= maxSmallUploadSize {
+	class, timeout := s.admission.largeUploads, admissionTimeout
+	if request.ContentLength <= packclient.MaxSmallUploadSize {
 		class = s.admission.smallUploads
+	} else if request.Header.Get("Expect") != "" {
+		timeout = queuedUploadTimeout
 	}
-	release, err := class.admitRequest(request.Context())
+	release, err := class.acquireSlot(request.Context(), timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -82,10 +84,12 @@ func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, 
 	if request.ContentLength != header.GetFileSize() {
 		return nil, apierror.New(apierror.InvalidArgument, "shard %s has Content-Length %d, expected %d", shardID, request.ContentLength, header.GetFileSize())
 	}
-	clock, err := s.shards.writeShard(header, body, s.config.Replica.GetClock)
+	usesReserve := request.Header.Get(packclient.ReserveHeader) != "" && transport.GetPeer(request.Context()).Role == identity.Storage
+	clock, err := s.shards.writeShard(header, body, usesReserve, s.config.Replica.GetClock)
 	if err != nil {
 		return nil, err
 	}
+	s.shards.setOwner(shardID, request.Header.Get(packclient.OwnerHeader))
 	return &pb.Shard{NodeId: s.config.NodeID, Index: shardID.Index, BootId: bootID, StoredClock: clock}, nil
 }
 
@@ -97,7 +101,7 @@ func (s *Store) checkWritable() (uint64, error) {
 		return 0, apierror.New(apierror.Unavailable, "the disk failed: %w", context.Cause(s.shards.failure))
 	case bootID == 0:
 		return 0, apierror.New(apierror.Unavailable, "the node has not caught up with the log")
-	case member == nil || member.GetStatus() == pb.MemberStatus_MEMBER_STATUS_LEAVING:
+	case member == nil || redundancy.IsLeaving(member) && !redundancy.CountsOneLeavingMember(s.config.Replica.GetMembership()):
 		return 0, apierror.New(apierror.Unavailable, "the node is leaving the cluster")
 	case s.peers.isClockBehind(s.config.Replica.GetClock()):
 		return 0, apierror.New(apierror.Unavailable, "the node's log clock has not advanced for %s", maxClockStall)
@@ -132,6 +136,9 @@ func (s *Store) sendRange(request *http.Request, responseHeader http.Header, bod
 	class := s.admission.executorReads
 	if transport.GetPeer(request.Context()).Role == identity.Storage {
 		class = s.admission.storageReads
+	} else if request.Header.Get(packclient.WaitingReadHeader) != "" {
+		class = s.admission.waitingReads
+		defer prometheus.NewTimer(waitingReadSeconds).ObserveDuration()
 	}
 	release, err := class.admitRequest(request.Context())
 	if err != nil {
@@ -143,6 +150,9 @@ func (s *Store) sendRange(request *http.Request, responseHeader http.Header, bod
 			return apierror.New(apierror.InvalidArgument, "offset %d and length %d are outside shard %s of %d bytes", offset, length, shardID, header.DataSize)
 		}
 		responseHeader.Set("Content-Type", "application/octet-stream")
+		if parts := query[packclient.ExtractParameter]; len(parts) > 0 {
+			return sendFrameParts(header, file, offset, length, parts, responseHeader, body)
+		}
 		responseHeader.Set("Content-Length", strconv.Itoa(length))
 		return header.CopyRange(body, file, offset, length)
 	})

@@ -5,8 +5,8 @@ import (
 
 	"github.com/jellydator/ttlcache/v3"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
 )
 
 const (

@@ -12,7 +12,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -38,9 +39,9 @@ func (s *Store) maintainLocalShards(ctx context.Context) error {
 	}
 
 	isListed, listedBytes, missingCount := map[pack.ShardID]bool{}, int64(0), 0
-	err = s.scanOwnShards(ctx, func(_ *pb.Pack, header pack.ShardHeader) error {
+	err = s.scanOwnShards(ctx, func(record *pb.Pack, header pack.ShardHeader) error {
 		isListed[header.ID], listedBytes = true, listedBytes+header.GetFileSize()
-		if !s.shards.hasShard(header) {
+		if s.needsRebuild(record, header) {
 			missingCount++
 		}
 		return nil
@@ -99,10 +100,15 @@ func (s *Store) sweepShards(isListed map[pack.ShardID]bool, horizon int64) error
 	return nil
 }
 
+// needsRebuild is false for a shard of a lost pack, which would keep the node recovering for ever.
+func (s *Store) needsRebuild(record *pb.Pack, header pack.ShardHeader) bool {
+	return !s.shards.hasShard(header) && !redundancy.IsLost(s.config.Replica.GetMembership(), record)
+}
+
 func (s *Store) rebuildMissingShards(ctx context.Context) error {
 	jobs := jobGroup{store: s}
 	err := s.scanOwnShards(ctx, func(record *pb.Pack, header pack.ShardHeader) error {
-		if s.shards.hasShard(header) {
+		if !s.needsRebuild(record, header) {
 			return nil
 		}
 		return jobs.start(ctx, record, func() error { return s.rebuildShard(ctx, record, header) })

@@ -3,7 +3,7 @@ package packstore
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
 func newCounter(name, help string) prometheus.Counter {
@@ -16,11 +16,15 @@ func newGauge(name, help string) prometheus.Gauge {
 
 var (
 	sentBytes = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "snapws_pack_sent_bytes_total", Help: "Pack data, inline chunks and chunk locations sent, by the receiver's role and by whether it is in this node's zone.",
+		Name: "snapws_pack_sent_bytes_total",
+		Help: "Pack data, inline chunks and chunk locations sent, by the receiver's role and by whether it is in this node's zone.",
 	}, []string{"role", "zone"})
 	rejectedCount = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "snapws_pack_rejected_total", Help: "Requests refused as busy.",
 	}, []string{"class"})
+	waitingReadSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "snapws_pack_waiting_read_seconds", Help: "Time to serve a read that a run waits for.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 12),
+	})
 
 	writtenBytes        = newCounter("snapws_pack_written_bytes_total", "Bytes of shard files stored.")
 	sweptBytes          = newCounter("snapws_pack_swept_bytes_total", "Bytes of shard files deleted.")

@@ -1,14 +1,13 @@
 package packstore
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"sync"
 	"time"
 
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -36,8 +35,7 @@ type peerState struct {
 	// status is nil if the latest probe failed.
 	status *pb.GetStoreStatusResponse
 	// seenTime is that of the latest successful probe, or of the first probe.
-	seenTime   time.Time
-	minLatency time.Duration
+	seenTime time.Time
 }
 
 func (m *peerMonitor) isClockBehind(clock int64) bool {
@@ -53,7 +51,7 @@ func (m *peerMonitor) isClockBehind(clock int64) bool {
 func (s *Store) monitorPeers(ctx context.Context) {
 	previous := ""
 	for delay := time.Duration(0); wakeup(nil).wait(ctx, delay); delay = probeInterval {
-		s.pacer.adjustRate(s.probePeers(ctx))
+		s.probePeers(ctx)
 		view := s.getClusterView()
 		if current := fmt.Sprint(view.membership, view.isCounted, len(view.writable), view.isStable, view.isRepaired); current != previous {
 			previous = current
@@ -62,15 +60,14 @@ func (s *Store) monitorPeers(ctx context.Context) {
 	}
 }
 
-// probePeers returns the most that a probe exceeded the lowest latency of its member.
-func (s *Store) probePeers(parent context.Context) (queueDelay time.Duration) {
+// probePeers records the status of every member.
+func (s *Store) probePeers(parent context.Context) {
 	ctx, cancel := context.WithTimeout(parent, probeTimeout)
 	defer cancel()
 	membership := s.config.Replica.GetMembership()
 	var probes sync.WaitGroup
 	for _, member := range membership.GetMembers() {
 		probes.Go(func() {
-			startTime := time.Now()
 			status, err := s.config.Client.GetService(member).GetStoreStatus(ctx, &pb.GetStoreStatusRequest{})
 			if parent.Err() != nil {
 				return
@@ -82,10 +79,6 @@ func (s *Store) probePeers(parent context.Context) (queueDelay time.Duration) {
 			if state.status = status; err == nil || !isKnown || s.config.Replica.GetBootID() == 0 {
 				state.seenTime = time.Now()
 			}
-			if latency := time.Since(startTime); err == nil {
-				state.minLatency = min(cmp.Or(state.minLatency, latency), latency)
-				queueDelay = max(queueDelay, latency-state.minLatency)
-			}
 			s.peers.states[member.GetId()] = state
 		})
 	}
@@ -93,17 +86,18 @@ func (s *Store) probePeers(parent context.Context) (queueDelay time.Duration) {
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	maps.DeleteFunc(s.peers.states, func(nodeID uint64, _ peerState) bool { return redundancy.FindMember(membership, nodeID) == nil })
-	return queueDelay
 }
 
 // clusterView is the input of placement.
 type clusterView struct {
 	membership   *pb.Membership
 	failureCount int
-	// isCounted has the members whose shards count: not leaving, and not down for long.
+	// isCounted has the members whose shards count: not down for long, and not leaving unless too few others are writable.
 	isCounted map[uint64]bool
 	// reachable are the members that have caught up and answer. writable are the counted ones among them that accept shards.
 	reachable, writable []*pb.Member
+	// reserveBytes has the room in the reserve of each counted member that only lacks space.
+	reserveBytes map[uint64]int64
 	// isStable is set if no membership change is in progress and every counted member is reachable.
 	isStable bool
 	// isRepaired is set if every counted member reports that it has its shards.
@@ -112,7 +106,10 @@ type clusterView struct {
 
 func (s *Store) getClusterView() clusterView {
 	membership := s.config.Replica.GetMembership()
-	view := clusterView{membership: membership, failureCount: redundancy.CountToleratedFailures(membership), isCounted: map[uint64]bool{}, isStable: true, isRepaired: true}
+	view := clusterView{
+		membership: membership, failureCount: redundancy.CountToleratedFailures(membership), isCounted: map[uint64]bool{}, isStable: true, isRepaired: true,
+	}
+	view.reserveBytes = map[uint64]int64{}
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	for _, member := range membership.GetMembers() {
@@ -133,6 +130,16 @@ func (s *Store) getClusterView() clusterView {
 		view.isStable, view.isRepaired = view.isStable && state.status != nil, view.isRepaired && state.status.GetRepaired()
 		if state.status.GetWritable() {
 			view.writable = append(view.writable, member)
+		} else if state.status != nil && state.status.ReserveBytes != nil {
+			view.reserveBytes[member.GetId()] = state.status.GetReserveBytes()
+		}
+	}
+	if len(view.writable) <= view.failureCount && redundancy.CountsOneLeavingMember(membership) {
+		for _, member := range view.reachable {
+			if redundancy.IsLeaving(member) && s.peers.states[member.GetId()].status.GetWritable() {
+				view.isCounted[member.GetId()], view.writable = true, append(view.writable, member)
+				break
+			}
 		}
 	}
 	return view

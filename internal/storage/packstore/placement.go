@@ -10,9 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -85,7 +86,7 @@ func (s *Store) repairPacks(ctx context.Context) error {
 		if view.isDurable(record) {
 			return nil
 		}
-		if view = s.getClusterView(); view.isDurable(record) || !view.isCoordinator(s.config.NodeID, record) {
+		if view = s.getClusterView(); view.isDurable(record) || !view.isCoordinator(s.config.NodeID, record) || redundancy.IsLost(view.membership, record) {
 			return nil
 		}
 		packCount++
@@ -133,13 +134,20 @@ func (s *Store) improvePacks(ctx context.Context, jobs *jobGroup, isForced func(
 // sees that swap, so a crash at any step leaves the pack durable.
 func (s *Store) executePlan(ctx context.Context, record *pb.Pack, plan *placementPlan) error {
 	receipts, err := s.writeShards(ctx, record, plan)
+	next, membership := plan.layout.ToProto(slices.Concat(plan.kept, receipts)), s.config.Replica.GetMembership()
+	// A new shard is intact, so it can replace any old one. A mere drop could leave only damaged ones.
+	if err == nil && len(plan.kept) > 0 && len(next.Shards) < countHeldShards(membership, record) {
+		err = s.CheckIntact(ctx, membership, next)
+	}
 	if err == nil {
-		next := plan.layout.ToProto(slices.Concat(plan.kept, receipts))
 		next.Version = record.GetVersion()
 		_, err = s.config.Replica.Submit(ctx, &pb.Command{Operation: &pb.Command_UpdatePack{UpdatePack: &pb.UpdatePack{Pack: next}}})
 	}
 	if err != nil {
 		return fmt.Errorf("place pack %s: %w", plan.layout.PackID, err)
+	}
+	if plan.usesReserve {
+		s.returnReserves(ctx)
 	}
 	placementCount.Inc()
 	return nil
@@ -152,6 +160,14 @@ func (s *Store) writeShards(ctx context.Context, record *pb.Pack, plan *placemen
 	_, data, err := s.config.Client.ReadPack(ctx, record)
 	if err != nil {
 		return nil, err
+	}
+	return s.putShards(ctx, plan, data)
+}
+
+// putShards makes the writes of plan, given the data of the whole pack.
+func (s *Store) putShards(ctx context.Context, plan *placementPlan, data []byte) ([]*pb.Shard, error) {
+	if plan.usesReserve {
+		ctx = packclient.WithReserve(ctx)
 	}
 	shards, err := plan.layout.EncodeShards(data)
 	if err != nil {

@@ -1,12 +1,13 @@
 package packstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -18,6 +19,8 @@ type placementPlan struct {
 	layout pack.Layout
 	kept   []*pb.Shard
 	writes []shardWrite
+	// usesReserve lets the writes go to full members.
+	usesReserve bool
 }
 
 type shardWrite struct {
@@ -37,7 +40,7 @@ func (v clusterView) isDurable(record *pb.Pack) bool {
 
 // chooseDataShards returns k. A coded pack uses every writable member, so k = N - f in a healthy cluster.
 func (v clusterView) chooseDataShards(isCoded bool) int {
-	if !isCoded {
+	if !isCoded || v.failureCount == 0 { // Without parity, more data shards would only make a pack depend on more nodes.
 		return 1
 	}
 	return max(1, len(v.writable)-v.failureCount)
@@ -60,6 +63,9 @@ func (v clusterView) planRepair(record *pb.Pack, layout pack.Layout, isCoded boo
 	if plan := v.planWrites(layout, kept, holders); plan != nil {
 		return plan, nil
 	}
+	if plan := v.planInReserve(record, layout, isCoded, layout.DataShards); plan != nil {
+		return plan, nil
+	}
 	if plan := v.planWrites(layout.Derive(v.chooseDataShards(isCoded), v.failureCount), nil, nil); plan != nil {
 		return plan, nil
 	}
@@ -69,6 +75,9 @@ func (v clusterView) planRepair(record *pb.Pack, layout pack.Layout, isCoded boo
 // planImprovement gives a durable pack in a stable cluster its intended encoding and no surplus
 // shards. It returns nil if the pack has both.
 func (v clusterView) planImprovement(record *pb.Pack, layout pack.Layout, isCoded bool) *placementPlan {
+	if plan := v.planInReserve(record, layout, isCoded, layout.DataShards+1); plan != nil {
+		return plan
+	}
 	dataShards := v.chooseDataShards(isCoded)
 	// While a member's disk is full, only a change that saves space is made.
 	if dataShards > layout.DataShards || dataShards < layout.DataShards && len(v.writable) == len(v.isCounted) {
@@ -86,6 +95,14 @@ func (v clusterView) planImprovement(record *pb.Pack, layout pack.Layout, isCode
 	})}
 }
 
+// rotateMembers orders members so that the data shards of consecutive packs go round all of them.
+// A download takes as long as its busiest node, which a random order gives about a third more than its share.
+func rotateMembers(members []*pb.Member, layout pack.Layout) []*pb.Member {
+	slices.SortFunc(members, func(a, b *pb.Member) int { return cmp.Compare(a.GetId(), b.GetId()) })
+	start := layout.GetSequence() * layout.DataShards % len(members)
+	return slices.Concat(members[start:], members[:start])
+}
+
 // planWrites completes kept to k + f shards on distinct members. It returns nil if that is impossible.
 func (v clusterView) planWrites(layout pack.Layout, kept []*pb.Shard, holders []*pb.Member) *placementPlan {
 	requiredCount := layout.DataShards + v.failureCount
@@ -93,8 +110,10 @@ func (v clusterView) planWrites(layout pack.Layout, kept []*pb.Shard, holders []
 	if len(kept)+len(free) < requiredCount || !layout.IsReplicated() && layout.CountShards() < requiredCount {
 		return nil
 	}
-	if layout.IsReplicated() { // A coded pack keeps the uniform order, so that every node has the same share of data shards.
+	if layout.IsReplicated() {
 		free = packclient.SpreadOverZones(free, holders)
+	} else if len(kept) == 0 {
+		free = rotateMembers(free, layout)
 	}
 	plan := &placementPlan{layout: layout, kept: kept}
 	for index := uint32(0); len(kept)+len(plan.writes) < requiredCount; index++ {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -66,7 +66,9 @@ func newChunkSearch(hashes []chunk.Hash) *chunkSearch {
 }
 
 // searchPacks tries records in order, and loads only as many indexes as it needs, in growing groups.
-func (s *Store) searchPacks(ctx context.Context, search *chunkSearch, records []*pb.Pack, onFound func(hashIndex int, record *pb.Pack, location pack.Location)) {
+func (s *Store) searchPacks(
+	ctx context.Context, search *chunkSearch, records []*pb.Pack, onFound func(hashIndex int, record *pb.Pack, location pack.Location),
+) {
 	groupSize := min(maxParallelIndexLoads, 2+len(search.missing)/64)
 	for ; len(records) > 0 && len(search.missing) > 0; groupSize = min(2*groupSize, maxParallelIndexLoads) {
 		if search.loadErr = cmp.Or(search.loadErr, ctx.Err()); ctx.Err() != nil {

@@ -3,8 +3,8 @@ package packstore
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -52,10 +52,14 @@ func (s service) GetStoreStatus(context.Context, *pb.GetStoreStatusRequest) (*pb
 		return nil, apierror.New(apierror.Unavailable, "the node has not caught up with the log")
 	}
 	_, writableErr := s.store.checkWritable()
-	available, diskErr := s.store.shards.getAvailableBytes()
-	return &pb.GetStoreStatusResponse{
-		Writable: writableErr == nil && diskErr == nil && available >= pack.MaxSize, Repaired: s.store.IsRepaired(),
-	}, nil
+	available, withReserve, diskErr := s.store.shards.getAvailableBytes()
+	status := &pb.GetStoreStatusResponse{Repaired: s.store.IsRepaired()}
+	if writableErr == nil && diskErr == nil {
+		if status.Writable = available >= pack.MaxSize; !status.Writable {
+			status.ReserveBytes = &withReserve
+		}
+	}
+	return status, nil
 }
 
 func (s service) CheckShard(_ context.Context, request *pb.CheckShardRequest) (*pb.CheckShardResponse, error) {
@@ -88,16 +92,20 @@ func (s service) MaintainStore(ctx context.Context, request *pb.MaintainStoreReq
 func (s *Store) MaintainCluster(ctx context.Context, workspaceID id.Workspace) error {
 	s.probePeers(ctx)
 	for _, request := range []*pb.MaintainStoreRequest{{WorkspaceId: workspaceID.Bytes()}, {Sweep: true}} {
-		var group errgroup.Group
-		for _, member := range s.getClusterView().reachable {
-			group.Go(func() error {
-				_, err := s.config.Client.GetService(member).MaintainStore(ctx, request)
-				return packclient.ConvertError(member, err)
-			})
-		}
-		if err := group.Wait(); err != nil {
+		if err := s.maintainMembers(ctx, request); err != nil {
 			return apierror.New(apierror.Unavailable, "maintain packs: %w", err)
 		}
 	}
 	return nil
+}
+
+func (s *Store) maintainMembers(ctx context.Context, request *pb.MaintainStoreRequest) error {
+	var group errgroup.Group
+	for _, member := range s.getClusterView().reachable {
+		group.Go(func() error {
+			_, err := s.config.Client.GetService(member).MaintainStore(ctx, request)
+			return packclient.ConvertError(member, err)
+		})
+	}
+	return group.Wait()
 }

@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -252,7 +252,8 @@ func (g *jobGroup) start(ctx context.Context, record *pb.Pack, job func() error)
 		if err == nil {
 			return nil
 		}
-		if current, readErr := g.store.ReadCurrentRecord(ctx, id.Pack(record.GetId())); readErr == nil && (current == nil || current.GetVersion() != record.GetVersion()) {
+		current, readErr := g.store.ReadCurrentRecord(ctx, id.Pack(record.GetId()))
+		if readErr == nil && (current == nil || current.GetVersion() != record.GetVersion()) {
 			return nil
 		}
 		return err

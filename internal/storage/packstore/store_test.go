@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -229,7 +229,8 @@ func TestReplicasOutliveAReencodingThatDoesNotReachTheCatalog(t *testing.T) {
 		}
 		for _, record := range []*pb.Pack{replicated, command.GetUpdatePack().GetPack()} {
 			for position, holder := range cluster.ListHolders(record) {
-				if name := (pack.ShardID{Layout: id.Layout(record.LayoutId), Index: record.Shards[position].Index}).String(); holder.Disk.CloneSynced().ListFiles()[name] == 0 {
+				name := (pack.ShardID{Layout: id.Layout(record.LayoutId), Index: record.Shards[position].Index}).String()
+				if holder.Disk.CloneSynced().ListFiles()[name] == 0 {
 					t.Errorf("shard %s is not durable at the swap", name)
 				}
 			}

@@ -3,8 +3,8 @@ package reservation
 import (
 	"container/list"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 type lockKey struct {
@@ -12,17 +12,28 @@ type lockKey struct {
 	path      string
 }
 
-// A lock is a FIFO reader-writer lock on one path.
+// Claims of one mode hold a lock together, except exclusive ones.
+type lockMode int
+
+const (
+	modeShared lockMode = iota
+	modeAppend
+	modeExclusive
+)
+
+// A lock is a FIFO lock on one path.
 type lock struct {
 	holderCount int
-	isExclusive bool
-	waiting     list.List // of *claim
+	mode        lockMode
+	// chain belongs to the holders in modeAppend.
+	chain   *chain
+	waiting list.List // of *claim
 }
 
 type claim struct {
-	ticket      *ticket
-	key         lockKey
-	isExclusive bool
+	ticket *ticket
+	key    lockKey
+	mode   lockMode
 	// element is nil once the claim holds its lock.
 	element *list.Element
 }
@@ -34,31 +45,37 @@ type ticket struct {
 	waitingCount int
 	granted      chan struct{}
 	onGrant      func()
+	// A ticket with an Append has a chain once it holds that path, and is a member once it holds all.
+	appended *Append
+	chain    *chain
+	member   *member
 }
 
 // lockTable is not safe for concurrent use.
 type lockTable map[lockKey]*lock
 
 // enqueue calls onGrant, possibly at once, when the ticket holds all of its paths.
-func (t lockTable) enqueue(workspace id.Workspace, paths []string, onGrant func()) *ticket {
-	modes := make(map[string]bool, 2*len(paths))
+func (t lockTable) enqueue(workspace id.Workspace, paths []string, appended *Append, onGrant func()) *ticket {
+	modes := make(map[string]lockMode, 2*len(paths))
 	for _, path := range paths {
-		modes[path] = true
+		if modes[path] = modeExclusive; appended != nil && path == appended.Path {
+			modes[path] = modeAppend
+		}
 		for ancestor := range manifest.Ancestors(path) {
 			if _, ok := modes[ancestor]; ok {
 				break
 			}
-			modes[ancestor] = false
+			modes[ancestor] = modeShared
 		}
 	}
 	// The extra count keeps the ticket from being granted before all claims are queued.
-	result := &ticket{claims: make([]claim, 0, len(modes)), waitingCount: len(modes) + 1, granted: make(chan struct{}), onGrant: onGrant}
-	for path, isExclusive := range modes {
+	result := &ticket{claims: make([]claim, 0, len(modes)), waitingCount: len(modes) + 1, granted: make(chan struct{}), onGrant: onGrant, appended: appended}
+	for path, mode := range modes {
 		key := lockKey{workspace, path}
 		if t[key] == nil {
 			t[key] = &lock{}
 		}
-		result.claims = append(result.claims, claim{ticket: result, key: key, isExclusive: isExclusive})
+		result.claims = append(result.claims, claim{ticket: result, key: key, mode: mode})
 		added := &result.claims[len(result.claims)-1]
 		added.element = t[key].waiting.PushBack(added)
 		t.grantWaiting(key)
@@ -69,6 +86,9 @@ func (t lockTable) enqueue(workspace id.Workspace, paths []string, onGrant func(
 
 func (t *ticket) countGrant() {
 	if t.waitingCount--; t.waitingCount == 0 {
+		if t.chain != nil {
+			t.member = t.chain.addMember(t.appended.Data)
+		}
 		close(t.granted)
 		t.onGrant()
 	}
@@ -76,6 +96,7 @@ func (t *ticket) countGrant() {
 
 // remove releases or withdraws every claim of the ticket.
 func (t lockTable) remove(removed *ticket) {
+	removed.member.leave()
 	for _, claim := range removed.claims {
 		if claim.element == nil {
 			t[claim.key].holderCount--
@@ -91,11 +112,18 @@ func (t lockTable) grantWaiting(key lockKey) {
 	current := t[key]
 	for current.waiting.Len() > 0 {
 		next := current.waiting.Front().Value.(*claim)
-		if current.holderCount > 0 && (current.isExclusive || next.isExclusive) {
+		isCompatible := next.mode == current.mode && (next.mode == modeShared || next.mode == modeAppend && current.chain.hasCapacity())
+		if current.holderCount > 0 && !isCompatible {
 			return
 		}
 		current.waiting.Remove(next.element)
-		next.element, current.isExclusive = nil, next.isExclusive
+		if next.element, current.mode = nil, next.mode; next.mode == modeAppend {
+			if current.holderCount == 0 {
+				current.chain = &chain{measured: make(chan struct{})}
+			}
+			next.ticket.chain = current.chain
+			current.chain.claimCount, current.chain.claimedBytes = current.chain.claimCount+1, current.chain.claimedBytes+len(next.ticket.appended.Data)
+		}
 		current.holderCount++
 		next.ticket.countGrant()
 	}

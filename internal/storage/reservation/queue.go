@@ -1,4 +1,4 @@
-// Package reservation makes the writers of a contended path take turns, so that
+// Package reservation serializes the writers of a contended path, so that
 // each needs two attempts at most where blind retries need O(writers).
 //
 // Reservations are soft state on the leader and give liveness only: apply judges
@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
 const (
@@ -30,7 +30,9 @@ const (
 
 var (
 	reservationCount = metrics.Factory.NewGauge(prometheus.GaugeOpts{Name: "snapws_reservations", Help: "Reservations that are held or queued on this node."})
-	timeoutCount     = metrics.Factory.NewCounter(prometheus.CounterOpts{Name: "snapws_reservation_timeouts_total", Help: "Reservations whose holder stopped renewing them."})
+	timeoutCount     = metrics.Factory.NewCounter(prometheus.CounterOpts{
+		Name: "snapws_reservation_timeouts_total", Help: "Reservations whose holder stopped renewing them.",
+	})
 )
 
 type reservation struct {
@@ -63,7 +65,8 @@ func NewQueue() *Queue {
 }
 
 // Reserve waits until all paths are reserved for session. For a reservation that is held already, it renews it.
-func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, session string, workspace id.Workspace, paths []string) error {
+// With appended, it shares that one of the paths with other appenders.
+func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, session string, workspace id.Workspace, paths []string, appended *Append) error {
 	q.mutex.Lock()
 	current := q.reservations[reservationID]
 	if current == nil {
@@ -78,7 +81,7 @@ func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, sessi
 		current = &reservation{session: session, ended: make(chan struct{})}
 		q.reservations[reservationID] = current
 		reservationCount.Inc()
-		current.ticket = q.locks.enqueue(workspace, paths, func() {
+		current.ticket = q.locks.enqueue(workspace, paths, appended, func() {
 			current.deadline, current.limit = time.Now().Add(Timeout), time.Now().Add(MaxDuration)
 			current.timer = time.AfterFunc(Timeout, func() { q.expire(reservationID, current) })
 		})
@@ -92,7 +95,7 @@ func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, sessi
 	select {
 	case <-current.ticket.granted:
 	case <-current.ended:
-		err = apierror.New(apierror.Busy, "reservation %s left the queue before its turn", reservationID)
+		err = apierror.New(apierror.Busy, "reservation %s left the queue before it was granted", reservationID)
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
@@ -165,34 +168,45 @@ func (q *Queue) Clear() {
 }
 
 // AdmitCommit waits until a commit to paths cannot invalidate what a holder has read: it has
-// the reservation, or it has waited for its turn, or isDoomed reports that apply will refuse it.
+// the reservation, or it has acquired its locks, or willConflict reports that apply will refuse it.
 // The caller calls finish once the commit is applied, which ends the reservation.
-func (q *Queue) AdmitCommit(ctx context.Context, reservationID id.Reservation, workspace id.Workspace, paths []string, isDoomed func() bool) (finish func(), err error) {
+func (q *Queue) AdmitCommit(
+	ctx context.Context, reservationID id.Reservation, workspace id.Workspace, paths []string, willConflict func() bool,
+) (finish func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxCommitWait)
+	defer cancel()
 	q.mutex.Lock()
+	if m := q.findMember(reservationID); m != nil && m.predecessorProposed != nil {
+		q.mutex.Unlock()
+		select {
+		case <-m.predecessorProposed:
+		case <-ctx.Done():
+			return nil, apierror.New(apierror.Busy, "an earlier writer of a path of this commit has not sent its own")
+		}
+		q.mutex.Lock()
+	}
 	if held := q.reservations[reservationID]; held != nil && held.timer != nil {
 		held.isCommitting = true
 		q.mutex.Unlock()
 		return func() { q.Release(reservationID) }, nil
 	}
-	turn := q.locks.enqueue(workspace, paths, func() {})
-	isGranted := turn.waitingCount == 0
+	request := q.locks.enqueue(workspace, paths, nil, func() {})
+	isGranted := request.waitingCount == 0
 	q.mutex.Unlock()
 	finish = func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		q.locks.remove(turn)
+		q.locks.remove(request)
 	}
 	if isGranted {
 		return finish, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxCommitWait)
-	defer cancel()
-	for interval := time.Millisecond; !isDoomed(); interval *= 2 {
+	for interval := time.Millisecond; !willConflict(); interval *= 2 {
 		if isGranted {
 			return finish, nil
 		}
 		select {
-		case <-turn.granted:
+		case <-request.granted:
 			isGranted = true
 		case <-time.After(interval):
 		case <-ctx.Done():

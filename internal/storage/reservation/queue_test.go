@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 var workspace = id.Workspace{1}
@@ -24,7 +24,7 @@ type writer struct {
 func startWriter(t *testing.T, queue *Queue, session string, paths ...string) writer {
 	ctx, cancel := context.WithCancel(t.Context())
 	started := writer{id.New[id.Reservation](), make(chan error, 1), cancel}
-	go func() { started.result <- queue.Reserve(ctx, started.id, session, workspace, paths) }()
+	go func() { started.result <- queue.Reserve(ctx, started.id, session, workspace, paths, nil) }()
 	synctest.Wait()
 	return started
 }
@@ -43,7 +43,7 @@ func runWithQueue(t *testing.T, test func(*testing.T, *Queue)) {
 	})
 }
 
-func TestWritersTakeTurnsInOrderAndDelayNoOtherPath(t *testing.T) {
+func TestWritersAreGrantedInOrderAndDelayNoOtherPath(t *testing.T) {
 	runWithQueue(t, func(t *testing.T, queue *Queue) {
 		first := startWriter(t, queue, "a", "d/x")
 		cancelled := startWriter(t, queue, "a", "d/x")
@@ -81,7 +81,7 @@ func TestRenewalEndsAtMaxDuration(t *testing.T) {
 		holder, next := startWriter(t, queue, "a", "x"), startWriter(t, queue, "b", "x")
 		for time.Since(start) < MaxDuration {
 			require.False(t, next.isAnswered())
-			require.NoError(t, queue.Reserve(t.Context(), holder.id, "a", workspace, []string{"x"}))
+			require.NoError(t, queue.Reserve(t.Context(), holder.id, "a", workspace, []string{"x"}, nil))
 			time.Sleep(Timeout / 4)
 		}
 		require.True(t, next.isAnswered())
@@ -90,9 +90,9 @@ func TestRenewalEndsAtMaxDuration(t *testing.T) {
 
 func TestCommitsRespectReservations(t *testing.T) {
 	runWithQueue(t, func(t *testing.T, queue *Queue) {
-		var isDoomed atomic.Bool
+		var willConflict atomic.Bool
 		admit := func(reservationID id.Reservation) (func(), error) {
-			return queue.AdmitCommit(t.Context(), reservationID, workspace, []string{"x"}, isDoomed.Load)
+			return queue.AdmitCommit(t.Context(), reservationID, workspace, []string{"x"}, willConflict.Load)
 		}
 		finish, err := admit(id.Reservation{})
 		require.NoError(t, err)
@@ -103,7 +103,7 @@ func TestCommitsRespectReservations(t *testing.T) {
 
 		_, err = admit(id.Reservation{})
 		require.True(t, apierror.HasCode(err, apierror.Busy))
-		isDoomed.Store(true)
+		willConflict.Store(true)
 		_, err = admit(id.Reservation{})
 		require.NoError(t, err)
 
@@ -125,10 +125,10 @@ func TestRenewalAfterTheReleaseReservesNothing(t *testing.T) {
 		require.NoError(t, err)
 		finish()
 		for _, ended := range []writer{released, committed} {
-			require.True(t, apierror.HasCode(queue.Reserve(t.Context(), ended.id, "a", workspace, []string{"x", "y"}), apierror.NotFound))
+			require.True(t, apierror.HasCode(queue.Reserve(t.Context(), ended.id, "a", workspace, []string{"x", "y"}, nil), apierror.NotFound))
 		}
 		require.True(t, startWriter(t, queue, "b", "x", "y").isAnswered())
 		queue.Withdraw(withdrawn.id)
-		require.NoError(t, queue.Reserve(t.Context(), withdrawn.id, "a", workspace, []string{"z"}))
+		require.NoError(t, queue.Reserve(t.Context(), withdrawn.id, "a", workspace, []string{"z"}, nil))
 	})
 }

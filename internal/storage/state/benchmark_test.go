@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/consensus/store"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"

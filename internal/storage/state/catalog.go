@@ -6,7 +6,8 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -41,7 +42,10 @@ func (t *transaction) storeChunks(workspace *pb.WorkspaceRecord, delta *pb.Delta
 
 // storeInlineChunk also renews the index of a chunk that exists, which protects it from a sweep in progress.
 func (t *transaction) storeInlineChunk(workspace *pb.WorkspaceRecord, hash, data []byte) {
-	t.set(makeKey(tableInlineChunk, workspace.Id, hash), slices.Concat(encodeNumber(t.global.Index), data))
+	key := makeKey(tableInlineChunk, workspace.Id, hash)
+	value := slices.Concat(encodeNumber(t.global.Index), data)
+	t.addStoredBytes(workspace, int64(len(value)-max(len(t.get(key)), 8)))
+	t.set(key, value)
 	debt := getDebt(workspace)
 	debt.InlineCount++
 	debt.InlineBytes += int64(len(data))
@@ -68,15 +72,17 @@ func (t *transaction) referencePack(workspace *pb.WorkspaceRecord, record *pb.Pa
 	key := makeKey(tablePackReference, workspace.Id, record.Pack.Id)
 	if t.get(key) == nil {
 		record.ReferenceCount++
+		t.addStoredBytes(workspace, record.Pack.Size)
 		t.setRecord(makeKey(tablePack, record.Pack.Id), record)
 	}
 	t.set(key, encodeNumber(t.global.Index))
 }
 
 // releasePack removes a workspace's reference to a pack, and the pack with its last reference.
-func (t *transaction) releasePack(workspaceID, packID []byte) {
-	t.delete(makeKey(tablePackReference, workspaceID, packID))
+func (t *transaction) releasePack(workspace *pb.WorkspaceRecord, packID []byte) {
+	t.delete(makeKey(tablePackReference, workspace.Id, packID))
 	record := t.getPack(packID)
+	t.addStoredBytes(workspace, -record.Pack.Size)
 	if record.ReferenceCount--; record.ReferenceCount > 0 {
 		t.setRecord(makeKey(tablePack, packID), record)
 		return
@@ -100,7 +106,8 @@ func validatePack(pack *pb.Pack) error {
 		return err
 	}
 	if pack.Size < 0 || pack.DataShards == 0 || pack.DataShards > maxShards || pack.ParityShards > maxShards {
-		return apierror.New(apierror.InvalidArgument, "pack %x has size %d, %d data shards and %d parity shards", pack.Id, pack.Size, pack.DataShards, pack.ParityShards)
+		return apierror.New(apierror.InvalidArgument, "pack %x has size %d, %d data shards and %d parity shards",
+			pack.Id, pack.Size, pack.DataShards, pack.ParityShards)
 	}
 	for _, shard := range pack.Shards {
 		if shard.Index >= pack.DataShards+pack.ParityShards {
@@ -144,11 +151,10 @@ func (t *transaction) acceptShards(pack *pb.Pack, listed []*pb.Shard) (*pb.Pack,
 		}
 		accepted.Shards = append(accepted.Shards, shard)
 	}
-	isCounted := func(_ *pb.Shard, member *pb.Member) bool {
-		return member.Status != pb.MemberStatus_MEMBER_STATUS_LEAVING
-	}
+	isDurable := redundancy.IsDurable(t.membership, accepted, func(_ *pb.Shard, member *pb.Member) bool { return !redundancy.IsLeaving(member) }) ||
+		t.isActive(format.StateVersion2) && redundancy.IsDurableAfterRemovals(t.membership, accepted)
 	isExtension := len(listed) > 0 && keptCount == len(listed) && len(accepted.Shards) == len(pack.Shards)
-	if !isExtension && !redundancy.IsDurable(t.membership, accepted, isCounted) {
+	if !isExtension && !isDurable {
 		return nil, apierror.New(apierror.UploadExpired, "pack %x has %d valid shard(s), and needs %d on distinct nodes that are not leaving",
 			pack.Id, len(accepted.Shards), int(pack.DataShards)+redundancy.CountToleratedFailures(t.membership))
 	}

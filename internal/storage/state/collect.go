@@ -32,7 +32,7 @@ func (t *transaction) noteGarbage(workspace *pb.WorkspaceRecord, clock int64) {
 // updateCollectionQueue keeps exactly the workspaces with work in the queue, so that idle ones cost nothing.
 func (t *transaction) updateCollectionQueue(workspace *pb.WorkspaceRecord) {
 	debt, clock := workspace.Debt, workspace.GarbageClock
-	if workspace.Status != statusLive {
+	if workspace.Status != statusLive && workspace.Status != statusHidden {
 		clock = nil
 	} else if debt.GetInlineCount() >= maxInlineCountDebt || debt.GetInlineBytes() >= maxInlineBytesDebt || debt.GetPackCount() >= maxPackCountDebt {
 		clock = new(int64(urgentClock))
@@ -55,23 +55,26 @@ func (t *transaction) touchCollectionQueue(workspace *pb.WorkspaceRecord) {
 	}
 }
 
-// isRoot reports whether the generation is the head, tagged or pinned.
+// isRoot reports whether the generation is a base, the head, tagged or pinned. A hidden workspace keeps only the first kind.
 func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) bool {
 	generation := record.Info.Generation
+	if isBase := workspace.BasePinCount > 0 && s.get(makeBasePinKey(workspace, generation)) != nil; isBase || workspace.Status == statusHidden {
+		return isBase
+	}
 	return generation == workspace.Head || len(record.Info.Tags) > 0 || s.get(makePinKey(workspace, generation)) != nil ||
-		len(record.MountId) > 0 && s.get(makeKey(tableMount, record.MountId)) != nil
+		s.isMountPinned(workspace, record.MountId)
 }
 
-// getSupersededClock returns the clock of the next generation. If that one has expired, this one is long past the retention.
+// getSupersededClock returns the clock of the next generation. If that one has expired, or this one was purged, it is long past the retention.
 func (s *store) getSupersededClock(workspace *pb.WorkspaceRecord, generation uint64) int64 {
-	if next := s.getGeneration(workspace, generation+1); next != nil {
+	if next := s.getGeneration(workspace, generation+1); next != nil && generation >= workspace.PurgedBefore {
 		return next.Clock
 	}
 	return -maxDuration
 }
 
 func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Result, error) {
-	workspace, err := t.findWorkspaceByID(expiry.WorkspaceId)
+	workspace, err := t.findStoredWorkspace(expiry.WorkspaceId)
 	if err := cmp.Or(err, checkLimit("the number of generations", len(expiry.Generations), MaxListLength)); err != nil {
 		return nil, err
 	}
@@ -85,7 +88,7 @@ func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Resul
 }
 
 func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error) {
-	workspace, err := t.findWorkspaceByID(pruning.WorkspaceId)
+	workspace, err := t.findStoredWorkspace(pruning.WorkspaceId)
 	if err := cmp.Or(err, checkLimit("the number of keys", len(pruning.Keys), MaxListLength)); err != nil {
 		return nil, err
 	}
@@ -95,7 +98,7 @@ func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error)
 		}
 		key := makeKey(table(shortKey[0]), workspace.Id, shortKey[1:])
 		switch table(shortKey[0]) {
-		case tableRow, tableChangeList, tablePublication:
+		case tableRow, tableChangeList, tablePublication, tableChangeSet:
 			t.delete(key)
 		case tableSummary:
 			// Writing the resolved summary ends its dependence on a publication record.
@@ -112,13 +115,13 @@ func (t *transaction) pruneRecords(pruning *pb.PruneRecords) (*pb.Result, error)
 }
 
 func isSummaryObsolete(summary *pb.SummaryRecord, oldestGeneration uint64) bool {
-	return summary.ChildCount == 0 && summary.PendingStage == 0 && summary.Generation <= oldestGeneration
+	return summary.ChildCount == 0 && summary.PendingStage == 0 && max(summary.Generation, summary.ReplacedGeneration) <= oldestGeneration
 }
 
 // compactWorkspace depends on the epoch and not on the head, so commits cannot starve it. The epoch
 // keeps two collectors from each removing one of two copies of a chunk in reliance on the other.
 func (t *transaction) compactWorkspace(compaction *pb.CompactWorkspace) (*pb.Result, error) {
-	workspace, err := t.findWorkspaceByID(compaction.WorkspaceId)
+	workspace, err := t.findStoredWorkspace(compaction.WorkspaceId)
 	itemCount := len(compaction.AddedPacks) + len(compaction.RemovedPackIds) + len(compaction.RemovedInlineHashes)
 	if err := cmp.Or(err, checkLimit("the number of packs and inline chunks", itemCount, MaxListLength)); err != nil {
 		return nil, err
@@ -140,11 +143,12 @@ func (t *transaction) compactWorkspace(compaction *pb.CompactWorkspace) (*pb.Res
 	}
 	for _, packID := range compaction.RemovedPackIds {
 		if isSweepable(makeKey(tablePackReference, workspace.Id, packID)) {
-			t.releasePack(workspace.Id, packID)
+			t.releasePack(workspace, packID)
 		}
 	}
 	for _, hash := range compaction.RemovedInlineHashes {
 		if key := makeKey(tableInlineChunk, workspace.Id, hash); isSweepable(key) {
+			t.addStoredBytes(workspace, -int64(len(t.get(key)[8:])))
 			t.delete(key)
 		}
 	}
@@ -153,7 +157,7 @@ func (t *transaction) compactWorkspace(compaction *pb.CompactWorkspace) (*pb.Res
 }
 
 func (t *transaction) finishCollection(finish *pb.FinishCollection) (*pb.Result, error) {
-	workspace, err := t.findWorkspaceByID(finish.WorkspaceId)
+	workspace, err := t.findStoredWorkspace(finish.WorkspaceId)
 	if err != nil {
 		return nil, err
 	}

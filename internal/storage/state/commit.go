@@ -5,11 +5,30 @@ import (
 	"cmp"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// acceptUnchanged returns the result that the request key of a commit without changes stands for.
+func (t *transaction) acceptUnchanged(commit *pb.Commit) (*pb.Result, error) {
+	if err := validateID("workspace_id", commit.WorkspaceId); err != nil {
+		return nil, err
+	}
+	result := &pb.Result{
+		Generation: &pb.GenerationInfo{Generation: commit.UnchangedGeneration, BaseGeneration: commit.UnchangedGeneration},
+		Omissions:  &pb.Omissions{IsComplete: true},
+	}
+	if workspace := t.getWorkspace(commit.WorkspaceId); workspace.GetStatus() == statusLive {
+		result.Workspace = describeWorkspace(workspace)
+	}
+	return result, nil
+}
+
 func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
+	if commit.UnchangedGeneration != 0 && t.isActive(format.StateVersion2) {
+		return t.acceptUnchanged(commit)
+	}
 	if err := cmp.Or(
 		validateDescription(commit.Author, commit.Message),
 		validatePayload(commit.Payload),
@@ -25,8 +44,14 @@ func (t *transaction) commit(r request, commit *pb.Commit) (*pb.Result, error) {
 	if len(commit.Payload.GetStageId()) > 0 {
 		return t.commitStage(r, workspace, mount)
 	}
+	if !t.countInheritedChildren(workspace, commit.Payload.GetDelta().GetChanges(), nil) {
+		return &pb.Result{InProgress: true}, nil
+	}
 	e := t.openEditor(workspace, mount, newProgress())
 	defer e.close()
+	if err := e.readConcurrency(commit); err != nil {
+		return nil, err
+	}
 	if err := e.applyDirect(commit.Payload.GetDelta()); err != nil {
 		return nil, err
 	}
@@ -54,30 +79,96 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 	if e.hasConflicts() {
 		return nil, e.buildConflictError()
 	}
+	if result := e.finishOmitted(); result != nil {
+		return result, nil
+	}
+	if err := e.t.advanceMount(e.workspace, e.mount, commit, e.getNextGeneration()); err != nil {
+		return nil, err
+	}
+	if err := e.recordChangeSets(commit); err != nil {
+		return nil, err
+	}
+	e.recordReplacedDirectories(commit.Preconditions)
 	e.saveBatch()
 	record := &pb.GenerationRecord{
-		Info:    &pb.GenerationInfo{BaseGeneration: e.mount.Generation, Author: commit.Author, Message: commit.Message},
+		Info:    &pb.GenerationInfo{BaseGeneration: e.getMountBase(), Author: commit.Author, Message: commit.Message},
 		MountId: e.mount.Id, StageNumber: e.stageNumber,
+	}
+	if e.t.isActive(format.StateVersion2) {
+		record.Info.Labels = e.mount.Labels
 	}
 	if e.stageNumber == 0 {
 		record.Paths = e.changedPaths
 	} else {
-		publication := &pb.PublicationRecord{Generation: e.getNextGeneration(), Writer: e.mount.Writer}
+		publication := &pb.PublicationRecord{Generation: e.getNextGeneration(), Writer: e.mount.Writer, Inherited: e.mount.Inherited}
 		e.t.setRecord(makeKey(tablePublication, e.workspace.Id, encodeNumber(e.stageNumber)), publication)
 	}
-	return e.t.publishGeneration(r, e.workspace, e.progress.Totals, record)
+	e.addOutputMark()
+	result, err := e.t.publishGeneration(r, e.workspace, e.progress.Totals, record)
+	if err == nil {
+		result.Omissions = e.progress.Omissions
+	}
+	return result, err
+}
+
+// advanceMount records that mount commits generation. Preconditions ignore a mount's own commits,
+// which is right only while its executor knows them all, so this refuses a sender that has forgotten one.
+func (t *transaction) advanceMount(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, commit *pb.Commit, generation uint64) error {
+	if !t.isActive(format.StateVersion2) {
+		return nil
+	}
+	if err := t.checkForgottenCommits(workspace, mount, commit); err != nil {
+		return err
+	}
+	mount.LastGeneration = generation
+	t.setRecord(makeKey(tableMount, mount.Id), mount)
+	return nil
+}
+
+// maxSearchedGenerations bounds the search for a mount's commits from before version 2 (I4).
+const maxSearchedGenerations = 4096
+
+// checkForgottenCommits refuses a commit whose mount has committed after the last generation that the sender knows.
+// The record of a mount from before version 2 lacks its commits until the first at that version, so the generations, which it pins, are searched.
+func (t *transaction) checkForgottenCommits(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, commit *pb.Commit) error {
+	if commit.LastGeneration == nil {
+		return nil
+	}
+	known, committed := max(commit.GetLastGeneration(), mount.Generation), mount.LastGeneration
+	if predatesVersion2 := mount.Writer < t.global.DigestKeyIndex; predatesVersion2 && committed == 0 {
+		searchedCount := 0
+		for suffix, value := range t.scan(makeKey(tableGeneration, workspace.Id), encodeNumber(known+1)) {
+			if searchedCount++; searchedCount > maxSearchedGenerations {
+				if len(commit.Preconditions) == 0 {
+					break
+				}
+				return apierror.New(apierror.BaseExpired, "this mount predates format version 2, and its preconditions cannot be checked across more than %d generations",
+					maxSearchedGenerations)
+			}
+			if bytes.Equal(decodeRecord[pb.GenerationRecord](value).MountId, mount.Id) {
+				committed = decodeNumber(suffix)
+				break
+			}
+		}
+	}
+	if committed > known {
+		return apierror.New(apierror.BaseExpired,
+			"this mount committed generation %d, which its executor has forgotten, as after a restart from an older data directory", committed)
+	}
+	return nil
 }
 
 // publishGeneration completes record, makes it the head, and saves the workspace.
 func (t *transaction) publishGeneration(r request, workspace *pb.WorkspaceRecord, added *pb.Totals, record *pb.GenerationRecord) (*pb.Result, error) {
 	totals := addTotals(workspace.Totals, added)
-	if err := manifest.ValidateTotals(totals.EntryCount, totals.TotalBytes); err != nil {
+	if err := cmp.Or(manifest.ValidateTotals(totals.EntryCount, totals.TotalBytes), checkMaxBytes(workspace, totals)); err != nil {
 		return nil, err
 	}
 	workspace.Head, workspace.Totals = workspace.Head+1, totals
 	info := record.Info
 	info.Generation, info.TimeNs, info.RequestKey = workspace.Head, r.WallTimeNs, r.RequestKey
 	info.Digest, info.EntryCount, info.TotalBytes = totals.Digest, totals.EntryCount, totals.TotalBytes
+	info.KeyedDigest, record.KeyedSum = t.computeKeyedDigest(workspace), getCompleteKeyedSum(workspace)
 	record.Clock, record.ChangeCount = t.global.Clock, totals.ChangeCount
 	t.saveGeneration(workspace, record)
 	t.noteGarbage(workspace, t.global.Clock)
@@ -102,6 +193,9 @@ func (t *transaction) saveGeneration(workspace *pb.WorkspaceRecord, record *pb.G
 func (s *store) findGeneration(workspace *pb.WorkspaceRecord, generation uint64) (*pb.GenerationRecord, error) {
 	if generation > workspace.Head {
 		return nil, apierror.New(apierror.NotFound, "workspace %q has no generation %d: its newest is %d", workspace.Name, generation, workspace.Head)
+	}
+	if cmp.Or(generation, workspace.Head) < workspace.PurgedBefore {
+		return nil, apierror.New(apierror.NotFound, "generation %d of workspace %q was purged", generation, workspace.Name)
 	}
 	record := s.getGeneration(workspace, cmp.Or(generation, workspace.Head))
 	if record == nil {
@@ -129,25 +223,4 @@ func (s *store) visitChangedPaths(workspace *pb.WorkspaceRecord, record *pb.Gene
 			return
 		}
 	}
-}
-
-// An authorCache reads each generation record once.
-type authorCache struct {
-	store     *store
-	workspace *pb.WorkspaceRecord
-	authors   map[uint64]string
-}
-
-func (s *store) newAuthorCache(workspace *pb.WorkspaceRecord) authorCache {
-	return authorCache{s, workspace, map[uint64]string{0: ""}}
-}
-
-// getAuthor returns "" for a generation that was collected.
-func (c authorCache) getAuthor(generation uint64) string {
-	author, ok := c.authors[generation]
-	if !ok {
-		author = c.store.getGeneration(c.workspace, generation).GetInfo().GetAuthor()
-		c.authors[generation] = author
-	}
-	return author
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -70,12 +70,13 @@ func TestCommitCostIsIndependentOfSizeAndAge(t *testing.T) {
 		}
 		require.Equal(t, expected, actual, "%+v", shape)
 	}
-	require.Equal(t, [2]int{7, 10}, expected[0])
+	require.Equal(t, [2]int{8, 11}, expected[0])
 }
 
 func countManifestReads(c *statetest.Cluster, workspaceID []byte, from, to uint64) (entryCount, readCount int) {
 	view := c.GetView()
-	require.NoError(c.T, view.ReadManifest(&pb.ReadManifestRequest{WorkspaceId: workspaceID, FromGeneration: from, ToGeneration: to}, func(page *pb.ManifestPage) error {
+	request := &pb.ReadManifestRequest{WorkspaceId: workspaceID, FromGeneration: from, ToGeneration: to}
+	require.NoError(c.T, view.ReadManifest(request, func(page *pb.ManifestPage) error {
 		entryCount += len(page.Entries)
 		return nil
 	}))
@@ -113,7 +114,7 @@ func TestReadCostIsTheSmallerOfDifferenceAndWorkspace(t *testing.T) {
 
 func TestLargeCommitsAndForksDoBoundedWorkPerEntry(t *testing.T) {
 	t.Parallel()
-	c := statetest.New(t)
+	c := statetest.NewAtVersion1(t) // The workspace gets no keyed sum, so the fork copies every row.
 	c.Create("w")
 	texts, mount := listFiles(20_000, 10), c.Open("w", 0)
 	commit, forkID := mount.NewCommit(nil), statetest.NewID()
@@ -126,6 +127,7 @@ func TestLargeCommitsAndForksDoBoundedWorkPerEntry(t *testing.T) {
 		}))
 		payload.BatchCount++
 	}
+	c.RaiseFormatVersion()
 	for _, command := range append(commands, commit, statetest.NewCommand(&pb.ForkWorkspace{Source: "w", Name: "f", WorkspaceId: forkID})) {
 		for isInProgress := true; isInProgress; {
 			counts, result := countAccesses(c, command)

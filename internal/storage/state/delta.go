@@ -9,7 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -17,22 +18,26 @@ import (
 // The delta is accepted exactly when:
 //
 //  0. the mount is open, and every base lies between the mount's generation and the head;
-//  1. none of its paths has a row newer than its base, and no other mount has changed
-//     anything under a precondition after its base;
+//  1. none of its paths has content newer than its base, and no other mount has changed
+//     anything under a precondition after its base, or replaced a directory above a change;
 //  2. every entry of the result has a directory as its parent;
 //  3. every chunk has an origin that collection cannot remove (see chunkOrigins).
 //
 // A change costs one seek and one summary per ancestor, whatever the age of its base and
 // the size of the workspace. After a conflict the editor goes on, to list the others.
+// Changes of time alone and regenerable changes are optional: see times.go.
 type editor struct {
 	t         *transaction
 	workspace *pb.WorkspaceRecord
 	rows      *rowReader
 	// mount is nil while an import or fork writes generation 1.
 	mount *pb.MountRecord
+	// rebasedGeneration is that of the commit.
+	rebasedGeneration uint64
 	// stageNumber is set if the rows are staged.
 	stageNumber uint64
 	progress    *pb.DeltaProgress
+	concurrency concurrency
 	// entries are the changes of the batch, and parentKinds holds the parents that were looked up.
 	entries     []manifest.Entry
 	parentKinds map[string]manifest.Kind
@@ -43,8 +48,8 @@ type editor struct {
 	entry      pb.Entry
 	// changedPaths holds each changed path, followed by NUL.
 	changedPaths []byte
-	// rival is the stage that is being published, once a direct commit has overlapped with it.
-	rival *pb.StageRecord
+	// overlappedStage is the stage that is being published, once a direct commit has overlapped with it.
+	overlappedStage *pb.StageRecord
 	// conflictBytes is the size of the paths in progress.Conflicts.
 	conflictBytes int
 }
@@ -54,10 +59,12 @@ type linkedSummary struct {
 	*pb.SummaryRecord
 	// parent is nil for the root, and until it is first needed.
 	parent *linkedSummary
+	// isReplacementReported says that the conflicts list the directory as replaced.
+	isReplacementReported bool
 }
 
-// maxRivalConflicts bounds the conflicts that direct commits add to a stage.
-const maxRivalConflicts = 16
+// maxStageConflicts bounds the conflicts that direct commits add to a stage.
+const maxStageConflicts = 16
 
 func newProgress() *pb.DeltaProgress { return &pb.DeltaProgress{Totals: &pb.Totals{}} }
 
@@ -136,7 +143,7 @@ func (e *editor) buildConflictError() error {
 	conflicts = slices.CompactFunc(conflicts, func(a, b *pb.Conflict) bool { return bytes.Equal(a.Path, b.Path) })
 	authors := e.t.newAuthorCache(e.workspace)
 	for _, conflict := range conflicts {
-		conflict.Author = authors.getAuthor(conflict.Generation)
+		conflict.Author, conflict.Labels = authors.describeGeneration(conflict.Generation)
 	}
 	first := conflicts[0]
 	err := apierror.New(apierror.Conflict, "%d conflict(s) in workspace %q, the first at %q, which generation %d changed",
@@ -145,39 +152,27 @@ func (e *editor) buildConflictError() error {
 	return err
 }
 
-func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
-	for _, precondition := range preconditions {
-		if err := validatePathOrRoot(precondition.Path); err != nil {
-			return err
-		}
-		path := string(precondition.Path)
-		base, err := e.resolveBase(path, precondition.BaseGeneration)
-		if err != nil {
-			return err
-		}
-		changed := max(
-			e.rows.findVersion(path, newestGeneration).getForeignGeneration(e.mount.Writer),
-			getForeignSubtreeGeneration(e.t.getSummary(e.workspace, path), e.mount.Writer),
-		)
-		if changed > base {
-			e.addConflict(path, changed)
-		}
-	}
-	return nil
-}
-
 // applyBatch applies the changes of delta, whose entries come from parseDelta. stage is nil for a direct delta.
 func (e *editor) applyBatch(delta *pb.Delta, entries []manifest.Entry, stage *pb.StageRecord) error {
 	origins := e.t.openChunkOrigins(e.workspace, e.mount, stage, delta)
 	defer origins.close()
-	e.entries = entries
+	if stage.GetParent() != nil {
+		return e.applyToParent(delta, entries, origins)
+	}
+	e.entries = e.listContentEntries(delta.GetChanges(), entries)
 	for i, entry := range entries {
 		change := delta.Changes[i]
 		base, err := e.resolveBase(entry.Path, change.BaseGeneration)
 		if err != nil {
 			return err
 		}
-		replaced, err := e.applyChange(entry, base)
+		if entry.Kind == manifest.Directory && !e.t.isActive(format.StateVersion2) {
+			entry.ModifiedNanos = 0
+		}
+		if e.mount != nil && e.applyOptionalChange(change, entry, base) {
+			continue
+		}
+		replaced, err := e.applyChange(change, entry, base)
 		if err == nil && !e.hasConflicts() {
 			err = origins.addChange(entry, replaced, change.Sources)
 		}
@@ -192,7 +187,7 @@ func (e *editor) applyBatch(delta *pb.Delta, entries []manifest.Entry, stage *pb
 }
 
 // applyChange checks rules 1 and 2 for one entry and writes it. It returns the row that the entry replaces.
-func (e *editor) applyChange(entry manifest.Entry, base uint64) (row, error) {
+func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint64) (row, error) {
 	if err := e.checkRemovedDirectories(entry.Path); err != nil {
 		return row{}, err
 	}
@@ -200,18 +195,36 @@ func (e *editor) applyChange(entry manifest.Entry, base uint64) (row, error) {
 	if e.mount != nil {
 		head, staged = e.rows.findVersionAndStaged(entry.Path, newestGeneration)
 	}
-	old := head.parseEntry(entry.Path)
+	old, changedGeneration := head.parseEntry(entry.Path), head.getContentGeneration()
+	if change.Expected != nil && e.mount != nil && e.t.isActive(format.StateVersion2) {
+		expected, err := manifest.FromProto(change.Expected)
+		if err != nil {
+			return row{}, err
+		}
+		if base = max(base, changedGeneration); !expected.HasSameContent(old) {
+			e.addConflict(entry.Path, changedGeneration)
+		}
+	}
+	if e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_RESTORED && changedGeneration <= base && entry.Exists() && entry.HasSameContent(old) {
+		e.writeTimeRow(old, entry, head, staged, false)
+		return head, nil
+	}
 
-	isMergedCreation := head.generation > base && entry.Kind == manifest.Directory && entry.HasSameContent(old) &&
+	isMergedCreation := changedGeneration > base && entry.Kind == manifest.Directory && entry.HasSameContent(old) &&
 		e.rows.findVersion(entry.Path, base).getKind() == manifest.Absent
-	if isMergedCreation || head.generation <= base && !entry.Exists() && !old.Exists() {
+	if isMergedCreation && entry.ModifiedNanos > old.ModifiedNanos {
+		e.writeTimeRow(old, entry, head, staged, e.stageNumber != 0)
+		return head, nil
+	}
+	if isMergedCreation || changedGeneration <= base && !entry.Exists() && !old.Exists() {
 		if e.stageNumber != 0 {
 			e.setRow(entry.Path, e.getNextGeneration(), e.stageNumber, &pb.RowRecord{IsGuard: true})
 		}
 		return head, nil
 	}
-	if head.generation > base {
-		e.addConflict(entry.Path, head.generation)
+	e.checkReplacedDirectories(old)
+	if entry = e.adjustTime(change, old, entry); changedGeneration > base {
+		e.addConflict(entry.Path, changedGeneration)
 	} else if !old.Exists() {
 		if err := e.checkParent(entry.Path); err != nil {
 			return head, err
@@ -221,7 +234,7 @@ func (e *editor) applyChange(entry manifest.Entry, base uint64) (row, error) {
 		e.progress.RemovedDirectories = append(e.progress.RemovedDirectories, []byte(entry.Path))
 	}
 	if staged.RowRecord != nil && e.stageNumber == 0 {
-		e.resolveOverlap(old, entry, staged)
+		e.resolveOverlap(old, entry, head, staged)
 	}
 	e.writeRow(old, entry, head)
 	return head, nil
@@ -246,19 +259,20 @@ func (e *editor) checkParent(path string) error {
 
 // findParentKind returns what the parent of a change is once the earlier changes are applied.
 func (e *editor) findParentKind(parent string) manifest.Kind {
-	if index, isChanged := slices.BinarySearchFunc(e.entries, parent, func(entry manifest.Entry, path string) int { return strings.Compare(entry.Path, path) }); isChanged {
+	comparePath := func(entry manifest.Entry, path string) int { return strings.Compare(entry.Path, path) }
+	if index, isChanged := slices.BinarySearchFunc(e.entries, parent, comparePath); isChanged {
 		return e.entries[index].Kind
 	}
 	head, staged := e.rows.findVersionAndStaged(parent, newestGeneration)
-	isStaged := staged.RowRecord != nil && !staged.IsGuard
+	isStaged := staged.RowRecord != nil && !staged.IsGuard && !staged.isTimeOnly()
 	if isStaged && e.stageNumber != 0 {
 		return staged.getKind()
 	}
-	if head.getKind() != manifest.Directory && e.mount != nil && head.generation > e.mount.Generation {
-		e.addConflict(parent, head.generation)
+	if head.getKind() != manifest.Directory && e.mount != nil && head.getContentGeneration() > e.getMountBase() {
+		e.addConflict(parent, head.getContentGeneration())
 	}
 	if isStaged && staged.getKind() != manifest.Directory {
-		e.markRival(parent)
+		e.addStageConflict(parent)
 	}
 	return head.getKind()
 }
@@ -273,16 +287,16 @@ func (e *editor) checkRemovedDirectories(nextPath string) error {
 		}
 		e.progress.RemovedDirectories = e.progress.RemovedDirectories[:count-1]
 		summary := e.getSummary(directory)
-		childCount := summary.ChildCount
+		childCount := summary.ChildCount + summary.InheritedChildren.GetCount()
 		if e.stageNumber != 0 {
 			childCount += summary.PendingChildCount
 		} else if summary.PendingChangeCount > 0 {
-			e.markRival(directory)
+			e.addStageConflict(directory)
 		}
 		if childCount == 0 {
 			continue
 		}
-		if changed := getForeignSubtreeGeneration(summary.SummaryRecord, e.mount.Writer); changed > e.mount.Generation {
+		if changed := getForeignSubtreeGeneration(summary.SummaryRecord, e.mount); e.mount != nil && changed > e.getMountBase() {
 			e.addConflict(directory, changed)
 		} else if !e.hasConflicts() {
 			return apierror.New(apierror.InvalidArgument, "the delta removes directory %q but leaves %d of its children", directory, childCount)
@@ -292,15 +306,17 @@ func (e *editor) checkRemovedDirectories(nextPath string) error {
 }
 
 func (e *editor) writeRow(old, entry manifest.Entry, head row) {
-	writer := e.mount.GetWriter()
-	e.record.Writer, e.record.OtherGeneration, e.record.Entry = writer, head.getForeignGeneration(writer), nil
+	e.record.Writer, e.record.OtherGeneration, e.record.Entry = e.mount.GetWriter(), head.getForeignGeneration(e.mount), nil
+	if e.mount != nil && e.t.isActive(format.StateVersion2) {
+		e.record.Replaced = compareReplaced(old, entry)
+	}
 	if entry.Exists() {
 		entry.FillProto(&e.entry)
 		e.record.Entry, e.entry.Path = &e.entry, e.entry.Path[:0]
 	}
 	e.setRow(entry.Path, e.getNextGeneration(), e.stageNumber, &e.record)
 	e.changedPaths = append(append(e.changedPaths, entry.Path...), 0)
-	replaceInTotals(e.progress.Totals, old, entry)
+	e.t.replaceInTotals(e.progress.Totals, old, entry)
 	e.progress.Totals.ChangeCount++
 
 	childDelta := countExisting(entry) - countExisting(old)
@@ -311,23 +327,35 @@ func (e *editor) writeRow(old, entry manifest.Entry, head row) {
 			summary.PendingChangeCount++
 		} else {
 			summary.ChildCount += childDelta
-			recordChange(summary.SummaryRecord, e.getNextGeneration(), writer)
+			recordChange(summary.SummaryRecord, e.getNextGeneration(), e.mount)
 		}
 		childDelta = 0
 	}
 }
 
 // resolveOverlap handles a direct change of a path that has a staged row. If both create the same
-// directory, the creation moves from the stage to this commit. Anything else makes the stage conflict.
-func (e *editor) resolveOverlap(old, entry manifest.Entry, staged row) {
-	if old.Exists() || entry.Kind != manifest.Directory || !entry.HasSameContent(staged.parseEntry(entry.Path)) {
-		e.markRival(entry.Path)
+// directory, the creation moves from the stage to this commit. Any other staged content makes the stage conflict.
+func (e *editor) resolveOverlap(old, entry manifest.Entry, head, staged row) {
+	next := row{&pb.RowRecord{Writer: e.mount.Writer, OtherGeneration: head.getForeignGeneration(e.mount)}, e.getNextGeneration()}
+	if staged.isTimeOnly() && !staged.GuardsContent {
+		e.moveStagedRow(old, entry, next, staged)
 		return
 	}
-	rival := e.getRival()
-	replaceInTotals(rival.Progress.Totals, entry, old)
-	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, rival.Number))
-	e.setRow(entry.Path, e.getNextGeneration()+1, rival.Number, &pb.RowRecord{IsGuard: true})
+	stagedEntry := staged.parseEntry(entry.Path)
+	if old.Exists() || entry.Kind != manifest.Directory || !entry.HasSameContent(stagedEntry) {
+		e.addStageConflict(entry.Path)
+		return
+	}
+	overlapped := e.getOverlappedStage()
+	e.t.replaceInTotals(overlapped.Progress.Totals, stagedEntry, old)
+	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, overlapped.Number))
+	guard := &pb.RowRecord{IsGuard: true}
+	if stagedEntry.ModifiedNanos > entry.ModifiedNanos {
+		guard = newTimeRecord(next, staged.Writer, true)
+		setRowEntry(guard, stagedEntry)
+		e.t.replaceInTotals(overlapped.Progress.Totals, entry, stagedEntry)
+	}
+	e.setRow(entry.Path, e.getNextGeneration()+1, overlapped.Number, guard)
 	childDelta := int64(1)
 	for summary := e.getParentSummary(entry.Path); summary != nil; summary = summary.parent {
 		summary.PendingChildCount -= childDelta
@@ -336,15 +364,15 @@ func (e *editor) resolveOverlap(old, entry manifest.Entry, staged row) {
 	}
 }
 
-func (e *editor) getRival() *pb.StageRecord {
-	if e.rival == nil {
-		e.rival = e.t.getStage(getPublishingStage(e.workspace).Id)
+func (e *editor) getOverlappedStage() *pb.StageRecord {
+	if e.overlappedStage == nil {
+		e.overlappedStage = e.t.getStage(getPublishingStage(e.workspace).Id)
 	}
-	return e.rival
+	return e.overlappedStage
 }
 
-func (e *editor) markRival(path string) {
-	if progress := e.getRival().Progress; len(progress.Conflicts) < maxRivalConflicts {
+func (e *editor) addStageConflict(path string) {
+	if progress := e.getOverlappedStage().Progress; len(progress.Conflicts) < maxStageConflicts {
 		progress.Conflicts = append(progress.Conflicts, &pb.Conflict{Path: []byte(path), Generation: e.getNextGeneration()})
 	}
 }
@@ -356,8 +384,8 @@ func (e *editor) saveBatch() {
 			e.t.setRecord(makeKey(tableSummary, e.workspace.Id, []byte(directory)), summary.SummaryRecord)
 		}
 	}
-	if e.rival != nil {
-		e.t.setRecord(makeKey(tableStage, e.rival.Id), e.rival)
+	if e.overlappedStage != nil {
+		e.t.setRecord(makeKey(tableStage, e.overlappedStage.Id), e.overlappedStage)
 	}
 }
 
@@ -366,26 +394,4 @@ func countExisting(entry manifest.Entry) int64 {
 		return 1
 	}
 	return 0
-}
-
-func getDigest(totals *pb.Totals) (digest manifest.Digest) {
-	copy(digest[:], totals.GetDigest())
-	return digest
-}
-
-func replaceInTotals(totals *pb.Totals, old, entry manifest.Entry) {
-	digest := getDigest(totals).Subtract(old.ComputeDigest()).Add(entry.ComputeDigest())
-	totals.Digest = append(totals.Digest[:0], digest[:]...)
-	totals.EntryCount += countExisting(entry) - countExisting(old)
-	totals.TotalBytes += entry.Size - old.Size
-}
-
-func addTotals(a, b *pb.Totals) *pb.Totals {
-	digest := getDigest(a).Add(getDigest(b))
-	return &pb.Totals{
-		Digest:      digest[:],
-		EntryCount:  a.GetEntryCount() + b.GetEntryCount(),
-		TotalBytes:  a.GetTotalBytes() + b.GetTotalBytes(),
-		ChangeCount: a.GetChangeCount() + b.GetChangeCount(),
-	}
 }

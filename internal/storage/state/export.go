@@ -32,7 +32,7 @@ func InspectRow(key, value []byte) (record *pb.Pack, logIndex uint64, err error)
 }
 
 // AdoptRow returns the value of another cluster's row in this one. place gives each pack its new
-// holders. Every lease is overdue, so the first Tick releases the other cluster's mounts and stages.
+// holders. The other cluster's mounts and stages are fenced, and every lease is overdue, so the first Tick releases them.
 func AdoptRow(key, value []byte, place func(*pb.Pack) (*pb.Pack, error)) (_ []byte, err error) {
 	defer catchFailure(&err)
 	switch {
@@ -40,6 +40,10 @@ func AdoptRow(key, value []byte, place func(*pb.Pack) (*pb.Pack, error)) (_ []by
 		record := decodeRecord[pb.PackRecord](value)
 		record.Pack, err = place(record.GetPack())
 		return encodeRecord(record), err
+	case bytes.Equal(key, makeKey(tableGlobal)):
+		record := decodeRecord[pb.GlobalRecord](value)
+		record.FenceIndex = record.Index
+		return encodeRecord(record), nil
 	case bytes.HasPrefix(key, makeKey(tableSession)):
 		record := decodeRecord[pb.SessionRecord](value)
 		record.RenewedClock = -maxDuration - 1

@@ -4,15 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// forkWorkspace does one bounded step of a fork, which pins its source and copies its rows, its inline
-// chunks and its references to packs. Packs come last: compaction moves chunks only into packs, so
-// a chunk that left the inline table before it was copied is in one of them.
+// forkWorkspace takes one log entry, unless the fork copies layers (see bases.go). It then does one bounded step.
 func (t *transaction) forkWorkspace(r request, fork *pb.ForkWorkspace) (*pb.Result, error) {
 	if err := cmp.Or(t.checkNameIsFree(fork.Name), validateDescription(fork.Author, "")); err != nil {
 		return nil, err
@@ -21,30 +21,62 @@ func (t *transaction) forkWorkspace(r request, fork *pb.ForkWorkspace) (*pb.Resu
 	if err != nil {
 		return nil, err
 	}
-	progress := stage.Fork
+	if !t.copyLayers(workspace, stage, stage.Fork) {
+		t.saveStage(stage)
+		t.saveWorkspace(workspace)
+		return &pb.Result{InProgress: true}, nil
+	}
+	source := t.getWorkspace(stage.Fork.SourceId)
+	t.closeStage(stage, workspace)
+	workspace.Rules = source.Rules
+	if ttl := clampDuration(fork.TtlNs); ttl > 0 && t.isActive(format.StateVersion2) {
+		workspace.ExpiryClock, workspace.ExpiresNs = t.global.Clock+ttl, r.WallTimeNs+ttl
+		t.startTimer(timerForkExpiry, workspace.ExpiryClock, workspace.Id, nil)
+	}
+	message := fmt.Sprintf(forkMessageFormat, source.Name, stage.Fork.Generation)
+	return t.publishWorkspace(r, workspace, fork.Name, stage.Progress.Totals, &pb.GenerationInfo{Author: fork.Author, Message: message})
+}
+
+// expireFork deletes a fork whose TTL has passed. While it is pinned, the release of its last pin starts the timer again.
+func (t *transaction) expireFork(r request, workspaceID []byte) {
+	if workspace := t.getWorkspace(workspaceID); t.isExpiredAndUnpinned(workspace) {
+		t.markDeleted(r, workspace)
+	}
+}
+
+func (t *transaction) isExpiredAndUnpinned(workspace *pb.WorkspaceRecord) bool {
+	return workspace.GetExpiryClock() != 0 && workspace.ExpiryClock <= t.global.Clock && workspace.PinCount == 0
+}
+
+// copyLayers does one bounded step of copying the layers of the source that are not bases of workspace, and reports whether it is done.
+// It copies their rows, and then the inline chunks and the references to packs of each. Packs come last: compaction moves
+// chunks only into packs, so a chunk that left the inline table before it was copied is in one of them.
+func (t *transaction) copyLayers(workspace *pb.WorkspaceRecord, stage *pb.StageRecord, progress *pb.ForkProgress) bool {
+	if progress.Phase == pb.ForkPhase_FORK_PHASE_DONE {
+		return true
+	}
 	source := t.getWorkspace(progress.SourceId)
+	layerIDs := listLayerIDs(source)
+	layerIDs = layerIDs[:len(layerIDs)-len(workspace.Bases)]
 	budget := workBudget(manifest.MaxBatchChanges)
 	for progress.Phase != pb.ForkPhase_FORK_PHASE_DONE {
 		switch progress.Phase {
 		case pb.ForkPhase_FORK_PHASE_ROWS:
-			progress.Cursor = t.copyRows(source, workspace, stage, &budget)
+			progress.Cursor = t.copyRows(source, workspace, stage.Progress, progress, &budget)
 		case pb.ForkPhase_FORK_PHASE_INLINE_CHUNKS:
-			progress.Cursor = t.copyInlineChunks(source, workspace, progress, &budget)
+			progress.Cursor = t.copyInlineChunks(layerIDs[progress.LayerIndex], workspace, progress, &budget)
 		default:
-			progress.Cursor = t.copyPackReferences(source, workspace, progress, &budget)
+			progress.Cursor = t.copyPackReferences(t.getWorkspace(layerIDs[progress.LayerIndex]), workspace, progress, &budget)
 		}
 		if progress.Cursor != nil {
-			t.saveStage(stage)
-			t.saveWorkspace(workspace)
-			return &pb.Result{InProgress: true}, nil
+			return false
 		}
-		progress.Phase++
+		if progress.Phase++; progress.Phase == pb.ForkPhase_FORK_PHASE_DONE && int(progress.LayerIndex)+1 < len(layerIDs) {
+			progress.Phase, progress.LayerIndex = pb.ForkPhase_FORK_PHASE_INLINE_CHUNKS, progress.LayerIndex+1
+		}
 	}
-	t.closeStage(stage, workspace)
-	workspace.Rules = source.Rules
 	t.noteGarbage(workspace, t.getRetentionStart()) // The copies include the source's history.
-	message := fmt.Sprintf("fork of %s at generation %d", source.Name, progress.Generation)
-	return t.publishWorkspace(r, workspace, fork.Name, stage.Progress.Totals, &pb.GenerationInfo{Author: fork.Author, Message: message})
+	return true
 }
 
 func (t *transaction) findOrOpenFork(r request, fork *pb.ForkWorkspace) (*pb.StageRecord, *pb.WorkspaceRecord, error) {
@@ -60,7 +92,7 @@ func (t *transaction) findOrOpenFork(r request, fork *pb.ForkWorkspace) (*pb.Sta
 		return nil, nil, err
 	}
 	if t.getWorkspace(fork.WorkspaceId).GetStatus() == statusPurging {
-		return nil, nil, apierror.New(apierror.Unavailable, "the fork %q was aborted after %v without progress", fork.Name, StageTimeout)
+		return nil, nil, apierror.New(apierror.Unavailable, "the fork %q was aborted after %v without progress", fork.Name, t.getForkTimeout())
 	}
 	workspace, err := t.newWorkspace(fork.WorkspaceId)
 	if err != nil {
@@ -71,34 +103,42 @@ func (t *transaction) findOrOpenFork(r request, fork *pb.ForkWorkspace) (*pb.Sta
 		return nil, nil, err
 	}
 	stage.RequestId = r.RequestId
-	stage.Fork = &pb.ForkProgress{SourceId: source.Id, Generation: generation.Info.Generation}
-	t.addPin(source, stage.Fork.Generation, 1)
-	t.saveWorkspace(source)
+	stage.Fork = t.startFork(workspace, stage, source, generation)
+	if t.isActive(format.StateVersion2) {
+		t.startTimer(timerFork, t.global.Clock, stage.Id, encodeNumber(stage.Number))
+	}
 	return stage, workspace, nil
+}
+
+func (t *transaction) getForkTimeout() time.Duration {
+	if t.isActive(format.StateVersion2) {
+		return ForkTimeout
+	}
+	return StageTimeout
 }
 
 // The copy functions return the cursor at which the budget ran out, or nil at the end.
 
-func (t *transaction) copyRows(source, workspace *pb.WorkspaceRecord, stage *pb.StageRecord, budget *workBudget) []byte {
+func (t *transaction) copyRows(source, workspace *pb.WorkspaceRecord, written *pb.DeltaProgress, progress *pb.ForkProgress, budget *workBudget) []byte {
 	rows := t.openRows(source)
 	defer rows.close()
-	e := t.openEditor(workspace, nil, stage.Progress)
+	e := t.openEditor(workspace, nil, written)
 	defer e.close()
 	defer e.saveBatch()
-	for path := range rows.scanPaths(stage.Fork.Cursor) {
-		version, _ := rows.advance(path, stage.Fork.Generation)
+	for path := range rows.scanUpperPaths(progress.Cursor, 1+len(source.Bases)-len(workspace.Bases)) {
+		version, _ := rows.advance(path, progress.Generation)
 		if !budget.spendBytes(len(path) + len(version.GetEntry().GetChunks())) {
 			return []byte(path)
 		}
-		if entry := version.parseEntry(path); entry.Exists() {
-			e.writeRow(manifest.Entry{}, entry, row{})
+		if inherited := e.rows.findInherited(path); !inherited.hasSameEntry(version) {
+			e.writeRow(inherited.parseEntry(path), version.parseEntry(path), row{})
 		}
 	}
 	return nil
 }
 
-func (t *transaction) copyInlineChunks(source, workspace *pb.WorkspaceRecord, progress *pb.ForkProgress, budget *workBudget) []byte {
-	for hash, value := range t.scan(makeKey(tableInlineChunk, source.Id), progress.Cursor) {
+func (t *transaction) copyInlineChunks(sourceID []byte, workspace *pb.WorkspaceRecord, progress *pb.ForkProgress, budget *workBudget) []byte {
+	for hash, value := range t.scan(makeKey(tableInlineChunk, sourceID), progress.Cursor) {
 		if !budget.spendBytes(len(value)) {
 			return bytes.Clone(hash)
 		}

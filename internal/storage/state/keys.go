@@ -6,9 +6,6 @@ import (
 	"slices"
 )
 
-// formatVersion is the version of the keys below and of the values in state.proto.
-const formatVersion = 1
-
 // keyPrefix starts every key. The consensus package owns the rest of the database.
 const keyPrefix = 's'
 
@@ -33,6 +30,10 @@ const (
 	tableTimer           table = 'Q' // kind, clock, subject -> see timerKind
 	tablePack            table = 'P' // pack -> PackRecord
 	tableDroppedLayout   table = 'L' // layout -> the clock at which it left the catalog
+	tableRevocation      table = 'V' // cluster, NUL, name -> nothing; cluster -> the log index of the last revocation
+	tableMemberNames     table = 'E' // cluster -> the members' names at the last Tick, separated by spaces
+	tablePurge           table = 'X' // workspace -> PurgeRecord
+	tablePurgeOrder      table = 'Y' // finish index, workspace -> nothing
 
 	// The keys of these tables continue with a workspace ID.
 	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord
@@ -41,19 +42,25 @@ const (
 	tableChangeList    table = 'c' // stage number, batch index -> paths, each followed by NUL
 	tablePublication   table = 'u' // stage number -> PublicationRecord
 	tablePin           table = 'n' // generation -> count
+	tableBasePin       table = 'b' // generation -> count
 	tableTag           table = 't' // name -> generation
 	tableInlineChunk   table = 'i' // hash -> the log index that wrote it, encoded chunk
 	tablePackReference table = 'p' // pack -> the log index that wrote it
+
+	tableCheckpoint     table = 'k' // checkpoint -> the generation that it pins
+	tableInheritedMount table = 'h' // mount -> the number of checkpoints and open mounts that inherit its commits
+	tableChangeSet      table = 's' // change set, generation that committed a part of it -> nothing; getCounterID, generation after a checkpoint -> count
 )
 
 var workspaceTables = []table{
-	tableRow, tableSummary, tableGeneration, tableChangeList, tablePublication, tablePin, tableTag, tableInlineChunk, tablePackReference,
+	tableRow, tableSummary, tableGeneration, tableChangeList, tablePublication, tablePin, tableBasePin, tableTag, tableInlineChunk, tablePackReference,
+	tableChangeSet,
 }
 
 // isCached selects the tables of small records that most commands read.
 func (t table) isCached() bool {
 	switch t {
-	case tableName, tableWorkspace, tableSession, tableMount, tableSummary, tablePublication, tablePin:
+	case tableName, tableWorkspace, tableSession, tableMount, tableSummary, tablePublication, tablePin, tableRevocation, tableMemberNames:
 		return true
 	default:
 		return false

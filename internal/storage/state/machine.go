@@ -30,8 +30,10 @@ const (
 	RequestWindow = 10 * time.Minute
 	// UploadGrace is how long an upload receipt is valid.
 	UploadGrace = 10 * time.Minute
-	// StageTimeout is how long a stage or fork survives without progress.
+	// StageTimeout is how long a stage survives without progress.
 	StageTimeout = 15 * time.Minute
+	// ForkTimeout replaces StageTimeout for a fork since version 2. Its steps wait for no upload, and it keeps its source from being deleted.
+	ForkTimeout = 90 * time.Second
 )
 
 // maxDuration caps clocks and settings at about 73 years, so that their sums cannot overflow.
@@ -86,7 +88,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, membership *pb.Member
 	}
 	t.setRecord(makeKey(tableGlobal), t.global)
 	t.flush()
-	result.Index, result.Clock = index, t.global.Clock
+	result.Index, result.Clock, result.FormatVersion = index, t.global.Clock, t.global.FormatVersion
 	return result, nil
 }
 
@@ -117,13 +119,25 @@ func (t *transaction) dispatch(r request) (*pb.Result, error) {
 	case *pb.Command_SetTag:
 		return t.setTag(operation.SetTag)
 	case *pb.Command_DeleteWorkspace:
-		return t.deleteWorkspace(operation.DeleteWorkspace)
+		return t.deleteWorkspace(r, operation.DeleteWorkspace)
 	case *pb.Command_UndeleteWorkspace:
 		return t.undeleteWorkspace(operation.UndeleteWorkspace)
 	case *pb.Command_SetRules:
 		return t.setRules(operation.SetRules)
+	case *pb.Command_CreateCheckpoint:
+		return t.createCheckpoint(r, operation.CreateCheckpoint)
+	case *pb.Command_DeleteCheckpoint:
+		return t.deleteCheckpoint(operation.DeleteCheckpoint)
+	case *pb.Command_SetMaxBytes:
+		return t.setMaxBytes(operation.SetMaxBytes)
+	case *pb.Command_PurgeWorkspace:
+		return t.purgeGenerations(r, operation.PurgeWorkspace)
+	case *pb.Command_FinishPurge:
+		return t.finishPurge(operation.FinishPurge)
+	case *pb.Command_DropUploads:
+		return t.dropUploads(operation.DropUploads)
 	case *pb.Command_Tick:
-		return t.applyTick(operation.Tick), nil
+		return t.applyTick(r, operation.Tick), nil
 	case *pb.Command_UpdatePack:
 		return t.updatePack(operation.UpdatePack.Pack)
 	case *pb.Command_ExpireGenerations:
@@ -134,6 +148,12 @@ func (t *transaction) dispatch(r request) (*pb.Result, error) {
 		return t.compactWorkspace(operation.CompactWorkspace)
 	case *pb.Command_FinishCollection:
 		return t.finishCollection(operation.FinishCollection)
+	case *pb.Command_RevokeIdentity:
+		return t.revokeIdentity(operation.RevokeIdentity)
+	case *pb.Command_RaiseFormatVersion:
+		return t.raiseFormatVersion(operation.RaiseFormatVersion)
+	case *pb.Command_CompleteKeyedSum:
+		return t.completeKeyedSum(operation.CompleteKeyedSum)
 	default:
 		return nil, apierror.New(apierror.InvalidArgument, "the command has no operation that this build knows")
 	}

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -93,7 +93,9 @@ func TestConflictsAreBounded(t *testing.T) {
 			for i := range 1000 {
 				texts = append(texts, fmt.Sprintf("%d-%04d=", batchIndex, i))
 			}
-			c.Accept(statetest.NewCommand(&pb.StageDelta{StageId: stageID, BatchIndex: batchIndex, MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Delta: statetest.NewDelta(texts...)}))
+			c.Accept(statetest.NewCommand(&pb.StageDelta{
+				StageId: stageID, BatchIndex: batchIndex, MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Delta: statetest.NewDelta(texts...),
+			}))
 		}
 		command.GetCommit().Payload = &pb.Payload{StageId: stageID, BatchCount: 3}
 		result = c.Apply(command)
@@ -135,8 +137,12 @@ func TestReceiptsMustSatisfyI1(t *testing.T) {
 		"one node twice": func(_ *statetest.Cluster, pack *pb.Pack) { pack.Shards[1] = pack.Shards[0] },
 		"not a member":   func(_ *statetest.Cluster, pack *pb.Pack) { pack.Shards[1].NodeId = 9 },
 		"rebooted":       func(c *statetest.Cluster, _ *pb.Pack) { c.Membership.Members[1].BootId++ },
-		"leaving": func(c *statetest.Cluster, _ *pb.Pack) {
+		"leaving, and the removal leaves f as it is": func(c *statetest.Cluster, _ *pb.Pack) {
 			c.Membership.Members[1].Status = pb.MemberStatus_MEMBER_STATUS_LEAVING
+			c.Membership.Members = append(c.Membership.Members, &pb.Member{Id: 4, Status: pb.MemberStatus_MEMBER_STATUS_VOTER})
+		},
+		"both leaving": func(c *statetest.Cluster, _ *pb.Pack) {
+			c.Membership.Members[0].Status, c.Membership.Members[1].Status = pb.MemberStatus_MEMBER_STATUS_LEAVING, pb.MemberStatus_MEMBER_STATUS_LEAVING
 		},
 		"below horizon": func(c *statetest.Cluster, _ *pb.Pack) { c.Advance(state.UploadGrace + 1) },
 	} {
@@ -293,6 +299,6 @@ func checkWorkspaces(c *statetest.Cluster) {
 		require.NoError(c.T, err)
 		tree := manifest.Tree{}.Apply(entries)
 		require.NoError(c.T, tree.ValidateSince(manifest.Tree{}))
-		require.Equal(c.T, tree.Digest(), manifest.Digest(log.Generations[0].Digest))
+		require.Equal(c.T, tree.PlainDigest(), manifest.Digest(log.Generations[0].Digest))
 	}
 }

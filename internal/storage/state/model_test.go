@@ -15,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -29,9 +29,12 @@ const modelRetention = 5 * time.Second
 
 // The model keeps every generation whole, and judges a commit by reading all of the history after its base.
 type modelGeneration struct {
-	tree    manifest.Tree
-	changed []string
-	writer  *modelMount
+	tree manifest.Tree
+	// changed has the paths whose content changed, and touched those whose time alone did.
+	changed, touched []string
+	// outputTime is the newest time of the regenerable files that it saved, or 0.
+	outputTime int64
+	writer     *modelMount
 	// supersededClock is -1 for the head.
 	supersededClock int64
 	isTagged        bool
@@ -48,7 +51,9 @@ type modelMount struct {
 type modelCommit struct {
 	mount   *modelMount
 	changes []manifest.Entry
-	command *pb.Command
+	// isTimeOnly has the paths of the changes that leave the mount's content as it was.
+	isTimeOnly map[string]bool
+	command    *pb.Command
 	// batches are the StageDelta commands that are not sent yet.
 	batches []*pb.Command
 	// wasRefusable means that the model refused the commit at some time after it joined the queue.
@@ -58,7 +63,10 @@ type modelCommit struct {
 type model struct {
 	*statetest.Cluster
 	random      *rand.Rand
+	name        string
 	workspaceID []byte
+	// family is nil for a workspace that is tested alone.
+	family *modelFamily
 	// history is indexed by generation.
 	history      []*modelGeneration
 	mounts       []*modelMount
@@ -80,11 +88,19 @@ func (m *model) findChange(base uint64, isMatch func(path string, writer *modelM
 func (m *model) judge(commit *modelCommit) (effective []manifest.Entry, stalePaths []string, isAccepted bool) {
 	head, mount := m.history[m.getHead()].tree, commit.mount
 	for _, change := range commit.changes {
-		base := cmp.Or(mount.bases[change.Path], mount.Generation)
-		if !m.findChange(base, func(path string, _ *modelMount) bool { return path == change.Path }) {
-			effective = append(effective, change)
-		} else if change.Kind != manifest.Directory || m.history[base].tree.Get(change.Path).Exists() || !head.Get(change.Path).Equal(change) {
+		base, old := cmp.Or(mount.bases[change.Path], mount.Generation), head.Get(change.Path)
+		isChanged := m.findChange(base, func(path string, _ *modelMount) bool { return path == change.Path })
+		isMergedCreation := isChanged && change.Kind == manifest.Directory && !m.history[base].tree.Get(change.Path).Exists() && old.HasSameContent(change)
+		switch {
+		case m.isOmitted(commit, change):
+		case commit.isTimeOnly[change.Path], isMergedCreation:
+			if entry := m.judgeTime(mount, change, base, isChanged); !entry.Equal(old) {
+				effective = append(effective, entry)
+			}
+		case isChanged:
 			stalePaths = append(stalePaths, change.Path)
+		default:
+			effective = append(effective, m.adjustTime(mount, old, change))
 		}
 	}
 	for _, precondition := range commit.command.GetCommit().Preconditions {
@@ -104,6 +120,11 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 		kind = "staged"
 	}
 	commit.mount.pending = nil
+	if result.Error.GetCode() == string(apierror.UploadExpired) {
+		require.True(m.T, kind == "staged" && slices.ContainsFunc(commit.changes, func(change manifest.Entry) bool { return m.isOmitted(commit, change) }))
+		m.outcomes["stale stage"]++
+		return
+	}
 	if result.Error != nil {
 		require.Equal(m.T, string(apierror.Conflict), result.Error.Code, result.Error.Message)
 		require.True(m.T, !isAccepted || commit.wasRefusable, "false conflict: %v", result.Error)
@@ -111,7 +132,9 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 		for _, conflict := range result.Error.Conflicts {
 			reported = append(reported, string(conflict.Path))
 			require.Greater(m.T, conflict.Generation, commit.mount.Generation)
-			require.True(m.T, slices.ContainsFunc(m.history[conflict.Generation].changed, func(path string) bool { return manifest.IsWithin(path, string(conflict.Path)) }))
+			require.True(m.T, slices.ContainsFunc(m.history[conflict.Generation].changed, func(path string) bool {
+				return manifest.IsWithin(path, string(conflict.Path))
+			}))
 		}
 		if kind == "direct" {
 			require.Subset(m.T, reported, stalePaths)
@@ -122,19 +145,37 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 	require.True(m.T, isAccepted, "missed a conflict on %q among %v", stalePaths, commit.changes)
 	previous := m.history[m.getHead()]
 	next := &modelGeneration{tree: previous.tree.Apply(effective), writer: commit.mount, supersededClock: -1}
+	saved := slices.DeleteFunc(slices.Clone(commit.changes), func(change manifest.Entry) bool { return m.isOmitted(commit, change) })
+	require.Equal(m.T, len(saved) < len(commit.changes), result.Omissions.GetOmitsRegenerable())
+	commit.mount.tree = commit.mount.tree.Apply(saved)
+	if result.Omissions.GetIsComplete() {
+		require.Empty(m.T, effective)
+		m.checkInfo(result.Generation, m.getHead(), previous.tree)
+		m.outcomes[kind+" omitted"]++
+		return
+	}
 	for _, change := range effective {
-		next.changed = append(next.changed, change.Path)
+		if change.HasSameContent(previous.tree.Get(change.Path)) && (commit.isTimeOnly[change.Path] || change.Kind == manifest.Directory) {
+			next.touched = append(next.touched, change.Path)
+			m.outcomes[kind+" time"]++
+		} else {
+			next.changed = append(next.changed, change.Path)
+		}
+		if getModelRole(change) == pb.ChangeRole_CHANGE_ROLE_REGENERABLE {
+			next.outputTime = max(next.outputTime, change.ModifiedNanos)
+		}
 	}
 	previous.supersededClock, m.history = m.GetClock(), append(m.history, next)
 	m.checkInfo(result.Generation, m.getHead(), next.tree)
-	commit.mount.tree = commit.mount.tree.Apply(commit.changes)
-	for _, change := range commit.changes {
-		commit.mount.bases[change.Path] = m.getHead()
+	for _, change := range saved {
+		if !commit.isTimeOnly[change.Path] {
+			commit.mount.bases[change.Path] = m.getHead()
+			if !slices.Contains(next.changed, change.Path) {
+				m.outcomes[kind+" merged directory"]++
+			}
+		}
 	}
 	m.outcomes[kind+" accepted"]++
-	if len(effective) < len(commit.changes) {
-		m.outcomes[kind+" merged directory"]++
-	}
 	for _, queued := range m.queue {
 		_, _, isAccepted := m.judge(queued)
 		queued.wasRefusable = queued.wasRefusable || !isAccepted
@@ -142,7 +183,10 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 }
 
 func (m *model) checkInfo(info *pb.GenerationInfo, generation uint64, tree manifest.Tree) {
-	require.Equal(m.T, []any{generation, tree.Digest(), int64(tree.Len()), tree.TotalBytes()}, []any{info.Generation, manifest.Digest(info.Digest), info.EntryCount, info.TotalBytes})
+	require.Equal(m.T, []any{generation, tree.PlainDigest(), int64(tree.Len()), tree.TotalBytes()}, []any{
+		info.Generation, manifest.Digest(info.Digest), info.EntryCount, info.TotalBytes,
+	})
+	require.Equal(m.T, tree.ComputeKeyedDigest(statetest.DigestKey), manifest.Digest(info.KeyedDigest))
 }
 
 func pick[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
@@ -161,10 +205,23 @@ func (m *model) pickPath(tree manifest.Tree) string {
 func (m *model) editTree(tree manifest.Tree) manifest.Tree {
 	for range 1 + m.random.IntN(4) {
 		path := m.pickPath(tree)
-		text := pick(m.random, []string{"-" + path, path + "/", path + "/", path + "/", path + "/:700", fmt.Sprintf("%s=%d", path, m.random.IntN(6)), fmt.Sprintf("%s=%d", path, m.random.Int())})
+		text := pick(m.random, []string{
+			"-" + path, path + "/", path + "/", path + "/", path + "/:700", fmt.Sprintf("%s=%d", path, m.random.IntN(6)), fmt.Sprintf("%s=%d", path, m.random.Int()),
+		})
+		if m.random.IntN(8) == 0 {
+			parent, _ := manifest.SplitPath(path)
+			path = manifest.JoinPath(parent, modelOutputName)
+			text = fmt.Sprintf("%s=%d", path, m.random.IntN(6))
+		}
 		entry, content := statetest.ParseEntry(text)
 		if content != nil {
 			m.contents[entry.Chunks[0]] = content
+		}
+		if old := tree.Get(path); old.Exists() && m.random.IntN(3) == 0 {
+			entry = old
+		}
+		if entry.Exists() {
+			entry.ModifiedNanos = int64(time.Second) * (1 + m.random.Int64N(6))
 		}
 		changes := []manifest.Entry{entry}
 		if entry.Kind != manifest.Directory {
@@ -181,7 +238,8 @@ func (m *model) editTree(tree manifest.Tree) manifest.Tree {
 func (m *model) buildDelta(mount *modelMount, changes []manifest.Entry) *pb.Delta {
 	delta := &pb.Delta{}
 	for _, entry := range changes {
-		change := &pb.Change{Entry: entry.ToProto(), BaseGeneration: mount.bases[entry.Path]}
+		change := &pb.Change{Entry: entry.ToProto(), BaseGeneration: mount.bases[entry.Path], Role: getModelRole(entry)}
+		change.IsTimeOnly = entry.HasSameContent(mount.tree.Get(entry.Path))
 		delta.Changes = append(delta.Changes, change)
 		if entry.Kind != manifest.File {
 			continue
@@ -203,6 +261,10 @@ func (m *model) buildDelta(mount *modelMount, changes []manifest.Entry) *pb.Delt
 
 func (m *model) startCommit(mount *modelMount) {
 	commit := &modelCommit{mount: mount, changes: manifest.ListChanges(mount.tree, m.editTree(mount.tree)), command: mount.NewCommit(nil)}
+	commit.isTimeOnly = map[string]bool{}
+	for _, change := range commit.changes {
+		commit.isTimeOnly[change.Path] = change.HasSameContent(mount.tree.Get(change.Path))
+	}
 	operation := commit.command.GetCommit()
 	if m.random.IntN(5) == 0 {
 		operation.Preconditions = []*pb.Precondition{{Path: []byte(pick(m.random, []string{"", m.pickPath(mount.tree), m.pickPath(mount.tree)}))}}
@@ -219,7 +281,8 @@ func (m *model) startCommit(mount *modelMount) {
 	operation.Payload.StageId, commit.command.RequestKey = statetest.NewID(), fmt.Sprint(m.GetIndex(), m.random.Int())
 	for changes := range slices.Chunk(commit.changes, 1+m.random.IntN(2)) {
 		commit.batches = append(commit.batches, statetest.NewCommand(&pb.StageDelta{
-			StageId: operation.Payload.StageId, BatchIndex: operation.Payload.BatchCount, MountId: mount.ID, WorkspaceId: m.workspaceID, Delta: m.buildDelta(mount, changes),
+			StageId: operation.Payload.StageId, BatchIndex: operation.Payload.BatchCount,
+			MountId: mount.ID, WorkspaceId: m.workspaceID, Delta: m.buildDelta(mount, changes),
 		}))
 		operation.Payload.BatchCount++
 	}
@@ -296,11 +359,12 @@ func (m *model) checkReads() {
 		from, tree := pick(m.random, retained), m.history[generation].tree
 		m.checkDifference(m.workspaceID, 0, generation, manifest.Tree{}, tree)
 		m.checkDifference(m.workspaceID, from, generation, m.history[from].tree, tree)
-		if slices.ContainsFunc(m.history[generation].changed, func(changed string) bool { return manifest.IsWithin(changed, path) }) {
+		paths := slices.Concat(m.history[generation].changed, m.history[generation].touched)
+		if slices.ContainsFunc(paths, func(changed string) bool { return manifest.IsWithin(changed, path) }) {
 			expectedLog = append(expectedLog, generation)
 		}
 	}
-	response, err := m.GetView().ReadLog(&pb.ReadLogRequest{Workspace: "w", Path: []byte(path)})
+	response, err := m.GetView().ReadLog(&pb.ReadLogRequest{Workspace: m.name, Path: []byte(path)})
 	require.NoError(m.T, err)
 	for _, info := range response.Generations {
 		actualLog = append(actualLog, info.Generation)
@@ -324,15 +388,26 @@ func (m *model) collect() {
 	if _, err := gc.New(1, m, m, m).CollectWorkspace(m.T.Context(), id.Workspace(m.workspaceID)); err == nil {
 		m.outcomes["collection"]++
 	}
-	m.Intercept = nil
-	m.checkReads()
+	if m.Intercept = nil; m.family == nil {
+		m.checkReads()
+	} else {
+		m.family.checkReads()
+	}
 }
 
 func (m *model) runStep() {
+	if m.family != nil {
+		m.family.runStep()
+	} else {
+		m.runOwnStep()
+	}
+}
+
+func (m *model) runOwnStep() {
 	switch choice := m.random.IntN(100); {
 	case len(m.mounts) < 4:
 		generation := pick(m.random, []uint64{m.getHead(), m.getHead(), m.getHead(), pick(m.random, m.listRetained())})
-		m.mounts = append(m.mounts, &modelMount{Mount: m.Open("w", generation), tree: m.history[generation].tree, bases: map[string]uint64{}})
+		m.mounts = append(m.mounts, &modelMount{Mount: m.Open(m.name, generation), tree: m.history[generation].tree, bases: map[string]uint64{}})
 	case choice < 84:
 		if mount := pick(m.random, m.mounts); mount.pending != nil {
 			m.continueCommit(mount.pending)
@@ -347,11 +422,13 @@ func (m *model) runStep() {
 	case choice < 93:
 		generation := pick(m.random, m.listRetained())
 		g := m.history[generation]
-		m.Accept(statetest.NewCommand(&pb.SetTag{Workspace: "w", Name: fmt.Sprint("t", generation), Generation: generation, Delete: g.isTagged}))
+		m.Accept(statetest.NewCommand(&pb.SetTag{Workspace: m.name, Name: fmt.Sprint("t", generation), Generation: generation, Delete: g.isTagged}))
 		g.isTagged = !g.isTagged
 	case choice < 94:
 		generation, workspaceID := pick(m.random, m.listRetained()), statetest.NewID()
-		result := m.Accept(statetest.NewCommand(&pb.ForkWorkspace{Source: "w", Generation: generation, Name: fmt.Sprint("f", m.GetIndex()), WorkspaceId: workspaceID}))
+		result := m.Accept(statetest.NewCommand(&pb.ForkWorkspace{
+			Source: m.name, Generation: generation, Name: fmt.Sprint("f", m.GetIndex()), WorkspaceId: workspaceID,
+		}))
 		m.checkInfo(result.Generation, 1, m.history[generation].tree)
 		m.checkDifference(workspaceID, 0, 1, manifest.Tree{}, m.history[generation].tree)
 		m.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: result.Workspace.Name}))
@@ -369,11 +446,11 @@ func (m *model) checkNothingLeaks() {
 	m.Accept(statetest.NewCommand(&pb.RenewSession{ObservedIndex: m.GetIndex()}))
 	for generation, g := range m.history {
 		if g.isTagged {
-			m.Accept(statetest.NewCommand(&pb.SetTag{Workspace: "w", Name: fmt.Sprint("t", generation), Delete: true}))
+			m.Accept(statetest.NewCommand(&pb.SetTag{Workspace: m.name, Name: fmt.Sprint("t", generation), Delete: true}))
 		}
 	}
 	head := m.history[m.getHead()].tree
-	generation := m.Commit("w", nil)
+	generation := m.Commit(m.name, nil)
 	m.Advance(time.Hour)
 	_, err := gc.New(1, m, m, m).Collect(m.T.Context(), "")
 	require.NoError(m.T, err)
@@ -388,7 +465,7 @@ func (m *model) checkNothingLeaks() {
 	counts := m.CountRecords()
 	require.Equal(m.T, []int{head.Len(), len(parents), 1, 1, counts["p"]}, []int{counts["r"], counts["d"], counts["g"], counts["W"], counts["P"]})
 	require.LessOrEqual(m.T, counts["u"], head.Len())
-	require.Subset(m.T, []string{"G", "U", "N", "W", "S", "A", "P", "r", "d", "g", "u", "p"}, slices.Collect(maps.Keys(counts)))
+	require.Subset(m.T, []string{"G", "E", "U", "N", "W", "S", "A", "P", "r", "d", "g", "u", "p"}, slices.Collect(maps.Keys(counts)))
 }
 
 func TestRandomHistoriesMatchTheModel(t *testing.T) {
@@ -396,7 +473,7 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 	outcomes := map[string]int{}
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
-			m := &model{Cluster: statetest.New(t), random: rand.New(rand.NewPCG(seed, 0)), contents: map[chunk.Hash][]byte{}, outcomes: outcomes}
+			m := &model{Cluster: statetest.New(t), name: "w", random: rand.New(rand.NewPCG(seed, 0)), contents: map[chunk.Hash][]byte{}, outcomes: outcomes}
 			m.Configure(modelRetention, 24*time.Hour)
 			m.workspaceID, m.history = m.Create("w"), []*modelGeneration{{}, {supersededClock: -1}}
 			for range 400 {
@@ -407,5 +484,5 @@ func TestRandomHistoriesMatchTheModel(t *testing.T) {
 		})
 	}
 	t.Log(outcomes)
-	require.Len(t, outcomes, 8, "some outcome never occurred")
+	require.Len(t, outcomes, 13, "some outcome never occurred")
 }

@@ -1,13 +1,12 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -17,7 +16,7 @@ import (
 // The contents of packs are not replicated state, so apply can only check that the packs could
 // hold the remaining chunks. Before it proposes, the leader checks that they do: see ListPackedChunks.
 type chunkOrigins struct {
-	// rows reads only sources, so that its lookups are adjacent too.
+	// rows reads only sources, so that its lookups are adjacent too. They are in the stage's parent, if it has one.
 	rows  *rowReader
 	mount *pb.MountRecord
 	stage *pb.StageRecord
@@ -37,6 +36,9 @@ type sourceKey struct {
 
 // openChunkOrigins returns a value that the caller closes.
 func (s *store) openChunkOrigins(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, stage *pb.StageRecord, delta *pb.Delta) *chunkOrigins {
+	if parent := stage.GetParent(); parent != nil {
+		workspace = s.getWorkspace(parent.SourceId)
+	}
 	o := &chunkOrigins{
 		rows: s.openRows(workspace), mount: mount, stage: stage, delta: delta,
 		known: make(map[chunk.Hash]bool, len(delta.GetChanges())), readSources: map[sourceKey]bool{},
@@ -82,15 +84,15 @@ func (o *chunkOrigins) addChange(entry manifest.Entry, replaced row, sources []*
 
 func (o *chunkOrigins) isPinned(generation uint64) bool {
 	if o.mount == nil {
-		return false
+		return generation != 0 && generation == o.stage.GetParent().GetGeneration()
 	}
 	return generation == o.mount.Generation || generation == o.mount.SourceGeneration ||
-		bytes.Equal(o.rows.getGeneration(o.rows.workspace, generation).GetMountId(), o.mount.Id)
+		pinsCommitsOf(o.mount, o.rows.getGeneration(o.rows.workspace, generation).GetMountId())
 }
 
 // isStagedInline relies on collection sparing everything that was written since the oldest open stage began.
 func (o *chunkOrigins) isStagedInline(hash chunk.Hash) bool {
-	return o.stage.GetHasInlineChunks() && decodeNumber(o.rows.get(makeKey(tableInlineChunk, o.rows.workspace.Id, hash[:]))) >= o.stage.Number
+	return o.stage.GetHasInlineChunks() && decodeNumber(o.rows.get(makeKey(tableInlineChunk, o.stage.WorkspaceId, hash[:]))) >= o.stage.Number
 }
 
 func (o *chunkOrigins) checkPackCapacity() error {
@@ -113,7 +115,7 @@ func (v *View) ListPackedChunks(command *pb.Command) (hashes []chunk.Hash, packs
 	var stage *pb.StageRecord
 	if staged != nil {
 		stage = v.getStage(staged.StageId)
-		if stage.GetBatchCount() != staged.BatchIndex {
+		if staged.BatchIndex < stage.GetBatchCount() || staged.BatchIndex > 0 && stage == nil {
 			return nil, nil, nil
 		}
 	}
@@ -160,7 +162,11 @@ func (v *View) listPackedChunks(command *pb.Command, stage *pb.StageRecord) []ch
 		var replaced row
 		if change := delta.Changes[i]; mount != nil && len(entry.Chunks) > 0 {
 			base := cmp.Or(change.BaseGeneration, mount.Generation)
-			if replaced = rows.findVersion(entry.Path, newestGeneration); replaced.generation > base || base > workspace.Head {
+			replaced = rows.findVersion(entry.Path, newestGeneration)
+			isChanged := replaced.getContentGeneration() > base
+			if change.IsTimeOnly || isChanged && change.Role == pb.ChangeRole_CHANGE_ROLE_REGENERABLE {
+				continue // Apply saves no chunk of this change.
+			} else if isChanged || base > workspace.Head {
 				return nil
 			}
 		}

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -40,28 +40,12 @@ func isRecorded(command *pb.Command) bool {
 	switch command.Operation.(type) {
 	case *pb.Command_Commit, *pb.Command_CreateWorkspace, *pb.Command_ForkWorkspace, *pb.Command_SetTag,
 		*pb.Command_DeleteWorkspace, *pb.Command_UndeleteWorkspace, *pb.Command_SetRules,
+		*pb.Command_CreateCheckpoint, *pb.Command_DeleteCheckpoint, *pb.Command_SetMaxBytes, *pb.Command_PurgeWorkspace,
 		*pb.Command_UpdatePack, *pb.Command_CompactWorkspace:
 		return true
 	default:
 		return false
 	}
-}
-
-// getScopedKey returns the key under which the command's request_key is recorded, or nil.
-func getScopedKey(command *pb.Command) []byte {
-	var scope string
-	switch operation := command.GetOperation().(type) {
-	case *pb.Command_Commit:
-		scope = "c" + string(operation.Commit.GetWorkspaceId())
-	case *pb.Command_CreateWorkspace:
-		scope = "n" + operation.CreateWorkspace.GetName()
-	case *pb.Command_ForkWorkspace:
-		scope = "f" + operation.ForkWorkspace.GetName()
-	}
-	if scope == "" || command.RequestKey == "" {
-		return nil
-	}
-	return makeKey(tableRequestKey, []byte(scope), separator, []byte(command.RequestKey))
 }
 
 // execute runs a command at most once (I5), and flushes its writes.
@@ -77,31 +61,22 @@ func (t *transaction) execute(r request) *pb.Result {
 		if !bytes.Equal(record.OperationHash, hash) {
 			return newRefusal(apierror.New(apierror.InvalidArgument, "request ID %x was already used for another operation", r.RequestId))
 		}
-		return decodeRecord[pb.Result](record.Result)
+		return t.decodeResult(record.Result)
 	}
 	// A request that a stage is still working on has no result yet, and may outlast the window.
 	if t.isOutsideRequestWindow(r) && !bytes.Equal(t.getOwnStage(r, getStageID(r.Command)).GetRequestId(), r.RequestId) {
 		return newRefusal(newRequestExpired(r))
 	}
 
-	var result *pb.Result
-	scopedKey := getScopedKey(r.Command)
-	if scopedKey != nil {
-		result = getRecord[pb.Result](&t.store, scopedKey)
-	}
+	result := t.findKeyedResult(t.global, r.Command)
 	if result != nil {
-		result.Replayed = true
 		t.abandonStage(r)
 	} else if result = t.runAtomically(r); result.InProgress {
 		return result
 	}
-	encoded := encodeRecord(result)
-	t.setRecord(makeKey(tableResult, r.RequestId), &pb.ResultRecord{OperationHash: hash, Result: encoded})
+	t.setRecord(makeKey(tableResult, r.RequestId), &pb.ResultRecord{OperationHash: hash, Result: t.encodeResult(result)})
 	t.startResultTimer(r)
-	if scopedKey != nil && !result.Replayed && isFinalForKey(r.Command, result) {
-		t.set(scopedKey, encoded)
-		t.startTimer(timerRequestKey, t.global.Clock, scopedKey, nil)
-	}
+	t.recordKeyedResult(r, result)
 	t.flush()
 	return result
 }
@@ -109,6 +84,9 @@ func (t *transaction) execute(r request) *pb.Result {
 func (t *transaction) runAtomically(r request) *pb.Result {
 	var result *pb.Result
 	err := apierror.FromProto(r.Rejection)
+	if t.isRevoked(r.Session) {
+		err = apierror.New(apierror.PermissionDenied, "the identity %q is revoked", r.Session)
+	}
 	if err == nil {
 		result, err = t.dispatch(r)
 	}
@@ -129,12 +107,6 @@ func newRequestExpired(r request) error {
 	return apierror.New(apierror.RequestExpired, "request %x, issued at log clock %d, is too old to be applied", r.RequestId, r.IssuedClock)
 }
 
-// isFinalForKey excludes the refusals after which the sender tries again with the same request_key.
-func isFinalForKey(command *pb.Command, result *pb.Result) bool {
-	code := apierror.Code(result.Error.GetCode())
-	return result.Error == nil || !command.GetCommit().GetProvisional() && !code.IsRetryable() && code != apierror.UploadExpired
-}
-
 func (t *transaction) startResultTimer(r request) {
 	var owner []byte // Storage nodes acknowledge nothing.
 	if r.GetUpdatePack() == nil && r.GetCompactWorkspace() == nil {
@@ -145,7 +117,7 @@ func (t *transaction) startResultTimer(r request) {
 
 // pruneResult removes a result that is old enough, unless its session may still ask for it.
 func (t *transaction) pruneResult(requestID, owner []byte) {
-	if len(owner) > 0 {
+	if len(owner) > 0 && !t.isRevoked(string(owner[8:])) {
 		acknowledgement := getRecord[pb.AcknowledgementRecord](&t.store, makeKey(tableAcknowledgement, owner[8:]))
 		isUnresolved := slices.ContainsFunc(acknowledgement.GetUnresolvedIds(), func(other []byte) bool { return bytes.Equal(other, requestID) })
 		if isUnresolved || acknowledgement.GetObservedIndex() < decodeNumber(owner) {

@@ -3,13 +3,13 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -19,7 +19,7 @@ import (
 // A staged row is written before its generation is known. Its key has the lowest generation
 // that the stage can still get, and the stage number. It stays invisible until a publication
 // record maps that number to a generation. That never reorders the versions of a path: a stage
-// is published only if no commit has changed its paths since their rows were written.
+// is published only if no commit has changed its paths since their rows were written, and a time row moves them up.
 
 // newestGeneration selects the newest published version of a path.
 const newestGeneration = math.MaxUint64
@@ -64,6 +64,10 @@ type row struct {
 
 func (r row) getKind() manifest.Kind { return manifest.Kind(r.GetEntry().GetKind()) }
 
+func (r row) hasSameEntry(other row) bool {
+	return r.getKind() == other.getKind() && (r.getKind() == manifest.Absent || proto.Equal(r.Entry, other.Entry))
+}
+
 // getEntry returns the row's entry with its path, also for a tombstone.
 func (r row) getEntry(path string) *pb.Entry {
 	entry := r.GetEntry()
@@ -83,16 +87,16 @@ func (r row) parseEntry(path string) manifest.Entry {
 	return entry
 }
 
-// getForeignGeneration returns the newest generation, up to this row, in which a mount other than writer changed the path.
-func (r row) getForeignGeneration(writer uint64) uint64 {
-	if r.GetWriter() == writer {
+// getForeignGeneration returns the newest generation, up to this row, that changed the path and is not a commit of w.
+func (r row) getForeignGeneration(w writer) uint64 {
+	if isOwnCommit(w, r.GetWriter(), r.getContentGeneration()) {
 		return r.GetOtherGeneration()
 	}
-	return r.generation
+	return r.getContentGeneration()
 }
 
-// A rowReader looks up the rows of one workspace with one iterator.
-type rowReader struct {
+// A layerReader looks up the rows of one workspace, without its bases, with one iterator.
+type layerReader struct {
 	*store
 	workspace *pb.WorkspaceRecord
 	iterator  *pebble.Iterator
@@ -103,32 +107,27 @@ type rowReader struct {
 	publications map[uint64]uint64
 }
 
-// openRows returns a reader that the caller closes.
-func (s *store) openRows(workspace *pb.WorkspaceRecord) *rowReader {
-	return &rowReader{store: s, workspace: workspace}
-}
-
-func (r *rowReader) close() {
+func (r *layerReader) close() {
 	if r.iterator != nil {
 		closeIterator(r.iterator)
 	}
 }
 
 // openOnce opens the iterator over all rows of the workspace.
-func (r *rowReader) openOnce() {
+func (r *layerReader) openOnce() {
 	if r.iterator == nil {
 		prefix := makeKey(tableRow, r.workspace.Id)
 		r.iterator = r.openIterator(prefix, getPrefixEnd(prefix))
 	}
 }
 
-func (r *rowReader) seek(key []byte) {
+func (r *layerReader) seek(key []byte) {
 	r.counts.reads++
 	r.iterator.SeekGEWithLimit(key, r.limit)
 	abortOnError(r.iterator.Error())
 }
 
-func (r *rowReader) step() {
+func (r *layerReader) step() {
 	r.counts.reads++
 	r.iterator.NextWithLimit(r.limit)
 	abortOnError(r.iterator.Error())
@@ -136,7 +135,7 @@ func (r *rowReader) step() {
 
 // seekPath moves to the first row of path that is not newer than generation, if there is one.
 // The paths of a large batch are mostly adjacent.
-func (r *rowReader) seekPath(path string, generation uint64) {
+func (r *layerReader) seekPath(path string, generation uint64) {
 	r.openOnce()
 	r.key = appendRowKey(r.key[:0], r.workspace.Id, path, generation, 0)
 	r.limit = appendPathEnd(r.limit[:0], r.workspace.Id, path)
@@ -148,7 +147,7 @@ func (r *rowReader) seekPath(path string, generation uint64) {
 }
 
 // moveForward is seek for a key after the iterator's that is probably near, where steps are cheaper.
-func (r *rowReader) moveForward(key []byte) {
+func (r *layerReader) moveForward(key []byte) {
 	for range maxStepsBeforeSeek {
 		if r.step(); !r.isBefore(key) {
 			return
@@ -157,11 +156,11 @@ func (r *rowReader) moveForward(key []byte) {
 	r.seek(key)
 }
 
-func (r *rowReader) isBefore(key []byte) bool {
+func (r *layerReader) isBefore(key []byte) bool {
 	return r.iterator.Valid() && bytes.Compare(r.iterator.Key(), key) < 0
 }
 
-func (r *rowReader) isAtPath(path string) bool {
+func (r *layerReader) isAtPath(path string) bool {
 	if !r.iterator.Valid() {
 		return false
 	}
@@ -173,7 +172,7 @@ func (s *store) getPublication(workspaceID []byte, stageNumber uint64) *pb.Publi
 	return getRecord[pb.PublicationRecord](s, makeKey(tablePublication, workspaceID, encodeNumber(stageNumber)))
 }
 
-func (r *rowReader) getPublishedGeneration(stageNumber uint64) uint64 {
+func (r *layerReader) getPublishedGeneration(stageNumber uint64) uint64 {
 	generation, ok := r.publications[stageNumber]
 	if !ok {
 		generation = r.getPublication(r.workspace.Id, stageNumber).GetGeneration()
@@ -185,20 +184,8 @@ func (r *rowReader) getPublishedGeneration(stageNumber uint64) uint64 {
 	return generation
 }
 
-// findVersion returns the version of path in generation.
-func (r *rowReader) findVersion(path string, generation uint64) row {
-	version, _ := r.findVersionAndStaged(path, generation)
-	return version
-}
-
-// findVersionAndStaged also returns the row of the stage that is being published, if it is above that version.
-func (r *rowReader) findVersionAndStaged(path string, generation uint64) (version, staged row) {
-	r.seekPath(path, generation)
-	return r.advance(path, generation)
-}
-
 // advance moves the iterator forward among the rows of path, to its version in generation.
-func (r *rowReader) advance(path string, generation uint64) (version, staged row) {
+func (r *layerReader) advance(path string, generation uint64) (version, staged row) {
 	for r.isAtPath(path) {
 		_, rowGeneration, stageNumber := parseRowKey(r.iterator.Key()[rowPathOffset:])
 		if rowGeneration > generation {
@@ -220,23 +207,27 @@ func (r *rowReader) advance(path string, generation uint64) (version, staged row
 	return row{}, staged
 }
 
-// scanPaths iterates over the paths from start on that have rows. The iterator is at a path's newest
-// row when the path is yielded, and the loop body may call advance with descending generations.
-func (r *rowReader) scanPaths(start []byte) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		r.openOnce()
-		r.limit = nil
-		for r.seek(makeKey(tableRow, r.workspace.Id, start)); r.iterator.Valid(); {
-			pathBytes, _, _ := parseRowKey(r.iterator.Key()[rowPathOffset:])
-			path := string(pathBytes)
-			if !yield(path) {
-				return
-			}
-			if r.isAtPath(path) {
-				r.key = appendPathEnd(r.key[:0], r.workspace.Id, path)
-				r.moveForward(r.key)
-			}
-		}
+// startScan moves to the first row whose path is at least start.
+func (r *layerReader) startScan(start []byte) {
+	r.openOnce()
+	r.limit = nil
+	r.seek(makeKey(tableRow, r.workspace.Id, start))
+}
+
+// getPath returns the path at the iterator, or nil at the end. It is valid until the iterator moves.
+func (r *layerReader) getPath() []byte {
+	if !r.iterator.Valid() {
+		return nil
+	}
+	path, _, _ := bytes.Cut(r.iterator.Key()[rowPathOffset:], separator)
+	return path
+}
+
+// skipPath moves past the rows of path, if the iterator is at one.
+func (r *layerReader) skipPath(path string) {
+	if r.isAtPath(path) {
+		r.key = appendPathEnd(r.key[:0], r.workspace.Id, path)
+		r.moveForward(r.key)
 	}
 }
 
@@ -248,20 +239,20 @@ func (s *store) getSummary(workspace *pb.WorkspaceRecord, directory string) *pb.
 	}
 	if publication := s.getPublication(workspace.Id, summary.PendingStage); publication != nil && summary.PendingChangeCount > 0 {
 		summary.ChildCount += summary.PendingChildCount
-		recordChange(summary, publication.Generation, publication.Writer)
+		recordChange(summary, publication.Generation, publication)
 	}
 	summary.PendingStage, summary.PendingChildCount, summary.PendingChangeCount = 0, 0, 0
 	return summary
 }
 
-func recordChange(summary *pb.SummaryRecord, generation, writer uint64) {
-	summary.OtherGeneration = getForeignSubtreeGeneration(summary, writer)
-	summary.Generation, summary.Writer = generation, writer
+func recordChange(summary *pb.SummaryRecord, generation uint64, w writer) {
+	summary.OtherGeneration = getForeignSubtreeGeneration(summary, w)
+	summary.Generation, summary.Writer = generation, w.GetWriter()
 }
 
-// getForeignSubtreeGeneration returns the newest generation in which a mount other than writer changed a descendant.
-func getForeignSubtreeGeneration(summary *pb.SummaryRecord, writer uint64) uint64 {
-	if summary.Writer == writer {
+// getForeignSubtreeGeneration returns the newest generation that changed a descendant and is not a commit of w.
+func getForeignSubtreeGeneration(summary *pb.SummaryRecord, w writer) uint64 {
+	if isOwnCommit(w, summary.Writer, summary.Generation) {
 		return summary.OtherGeneration
 	}
 	return summary.Generation

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -28,10 +29,12 @@ import (
 //	create WS CHANGES                     fork WS NEW [+at:N]        delete WS     undelete WS
 //	tag WS NAME [+at:N]                   untag WS NAME              log WS [PATH]
 //	read WS [+at:N] [+from:N]             mount M WS [+at:N] [+source:N]           close M
-//	commit M CHANGES [+base:N] [+require:PATH] [+copy:N:PATH] [+pack] [+key:KEY] [+provisional]
+//	commit M CHANGES [+base:N] [+require:PATH [+glob:GLOB]] [+replace:PATH] [+copy:N:PATH] [+pack] [+key:KEY] [+provisional]
 //	stage M CHANGES     adds a batch to M's stage
 //	step M              applies M's staged Commit once, and finish M until it ends
 //	abort M             repeat M (its last Commit)     renew M (lists M and its last request)     acknowledge M (lists nothing)
+//	checkpoint M C CHANGES [+ttl:DURATION] [+pack]     mount M WS +checkpoint:C     drop C     checkpoints WS     fork WS NEW +ttl:DURATION
+//	commit M CHANGES +set:SET           committed WS SET PATH +base:N (FindCommittedChanges)
 //
 // Each mount belongs to its own executor, and commits with its name as the author.
 type script struct {
@@ -44,6 +47,8 @@ type scriptMount struct {
 	statetest.Mount
 	stage   *pb.Payload
 	command *pb.Command
+	// lastGeneration is that of its last accepted commit.
+	lastGeneration uint64
 }
 
 func parseNumber(text string) uint64 {
@@ -96,11 +101,25 @@ func (s *script) newCommit(name string, payload *pb.Payload, options map[string]
 	commit := &pb.Commit{MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Payload: payload, Author: name}
 	_, commit.Provisional = options["provisional"]
 	if path, ok := options["require"]; ok {
-		commit.Preconditions = []*pb.Precondition{{Path: []byte(path)}}
+		commit.Preconditions = []*pb.Precondition{{Path: []byte(path), Glob: options["glob"]}}
+	}
+	if path, ok := options["replace"]; ok {
+		commit.Preconditions = []*pb.Precondition{{Path: []byte(path), ReplacesDirectory: true}}
+	}
+	if name, ok := options["set"]; ok {
+		commit.ChangeSetIds = [][]byte{s.getID(name)}
 	}
 	mount.command = statetest.NewCommand(commit)
 	mount.command.Session, mount.command.RequestKey = name, options["key"]
 	return mount.command
+}
+
+// getID returns the ID of a checkpoint or a change set.
+func (s *script) getID(name string) []byte {
+	if s.workspaceIDs[name] == nil {
+		s.workspaceIDs[name] = statetest.NewID()
+	}
+	return s.workspaceIDs[name]
 }
 
 func (s *script) apply(session string, operation proto.Message) *pb.Result {
@@ -117,10 +136,22 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 	mount := s.mounts[name]
 	switch verb {
 	case "mount":
-		open := &pb.OpenMount{MountId: statetest.NewID(), Workspace: arguments[0], Generation: parseNumber(options["at"]), SourceGeneration: parseNumber(options["source"])}
+		open := &pb.OpenMount{
+			MountId: statetest.NewID(), Workspace: arguments[0], Generation: parseNumber(options["at"]), SourceGeneration: parseNumber(options["source"]),
+		}
+		if checkpoint, ok := options["checkpoint"]; ok {
+			open.CheckpointId = s.getID(checkpoint)
+		}
 		result := s.apply(name, open)
 		s.mounts[name] = &scriptMount{Mount: statetest.Mount{ID: open.MountId, WorkspaceID: result.Workspace.GetId()}}
 		return result
+	case "checkpoint":
+		return s.apply(name, &pb.CreateCheckpoint{
+			CheckpointId: s.getID(arguments[0]), Payload: &pb.Payload{Delta: s.buildDelta(arguments[1:], options)}, MountId: mount.ID, WorkspaceId: mount.WorkspaceID,
+			LastGeneration: mount.lastGeneration, TtlNs: int64(s.parseDuration(cmp.Or(options["ttl"], "0s"))),
+		})
+	case "drop":
+		return s.apply("", &pb.DeleteCheckpoint{CheckpointId: s.getID(name)})
 	case "close":
 		return s.apply(name, &pb.CloseMounts{MountIds: [][]byte{mount.ID}})
 	case "commit":
@@ -131,7 +162,8 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 		}
 		mount.stage.BatchCount++
 		return s.apply(name, &pb.StageDelta{
-			StageId: mount.stage.StageId, BatchIndex: mount.stage.BatchCount - 1, MountId: mount.ID, WorkspaceId: mount.WorkspaceID, Delta: s.buildDelta(arguments, options),
+			StageId: mount.stage.StageId, BatchIndex: mount.stage.BatchCount - 1, MountId: mount.ID,
+			WorkspaceId: mount.WorkspaceID, Delta: s.buildDelta(arguments, options),
 		})
 	case "step", "finish", "repeat":
 		if mount.command == nil {
@@ -154,7 +186,10 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 	case "create":
 		return s.apply("", &pb.CreateWorkspace{Name: name, WorkspaceId: statetest.NewID(), Payload: &pb.Payload{Delta: s.buildDelta(arguments, options)}})
 	case "fork":
-		return s.apply("", &pb.ForkWorkspace{Source: name, Name: arguments[0], Generation: parseNumber(options["at"]), WorkspaceId: statetest.NewID()})
+		return s.apply("", &pb.ForkWorkspace{
+			Source: name, Name: arguments[0], Generation: parseNumber(options["at"]),
+			WorkspaceId: statetest.NewID(), TtlNs: int64(s.parseDuration(cmp.Or(options["ttl"], "0s"))),
+		})
 	case "tag", "untag":
 		return s.apply("", &pb.SetTag{Workspace: name, Name: arguments[0], Generation: parseNumber(options["at"]), Delete: verb == "untag"})
 	case "delete":
@@ -197,8 +232,25 @@ func (s *script) runLine(line string) string {
 		for _, info := range response.GetGenerations() {
 			output = append(output, strings.Join(append([]string{fmt.Sprint(info.Generation)}, info.Tags...), ":"))
 		}
+	case "checkpoints":
+		var response *pb.ListCheckpointsResponse
+		response, err = s.GetView().ListCheckpoints(&pb.ListCheckpointsRequest{Workspace: words[1]})
+		output = append(output, fmt.Sprint(len(response.GetCheckpoints())))
+	case "committed":
+		var response *pb.FindCommittedChangesResponse
+		change := &pb.CheckpointedChange{Path: []byte(words[3]), ChangeSetId: s.getID(words[2]), BaseGeneration: parseNumber(options["base"])}
+		response, err = s.GetView().FindCommittedChanges(&pb.FindCommittedChangesRequest{
+			WorkspaceId: s.workspaceIDs[words[1]], Changes: []*pb.CheckpointedChange{change},
+		})
+		for _, conflict := range response.GetConflicts() {
+			output = append(output, fmt.Sprint(conflict.Generation))
+		}
 	default:
-		return describeResult(s.runCommand(words[0], words[1], words[2:], options))
+		result := s.runCommand(words[0], words[1], words[2:], options)
+		if (words[0] == "commit" || words[0] == "finish") && result.Generation != nil {
+			s.mounts[words[1]].lastGeneration = result.Generation.Generation
+		}
+		return describeResult(result)
 	}
 	if err != nil {
 		return string(apierror.From(err).Code)
@@ -208,7 +260,7 @@ func (s *script) runLine(line string) string {
 
 var tableNames = map[string]string{
 	"rows": "r", "summaries": "d", "inline": "i", "packs": "P", "results": "R", "keys": "K", "stages": "T", "batches": "B",
-	"mounts": "M", "workspaces": "W", "queued": "C",
+	"mounts": "M", "workspaces": "W", "queued": "C", "inherited": "h", "sets": "s", "basepins": "b",
 }
 
 func newScript(t testing.TB) *script {
@@ -278,8 +330,8 @@ func TestFormatVersion1StaysReadable(t *testing.T) {
 		commit old b=1 +key:k => 2 replayed
 		commit old b=1 => 4`)
 
-	newer, err := proto.Marshal(&pb.GlobalRecord{FormatVersion: 2})
+	newer, err := proto.Marshal(&pb.GlobalRecord{FormatVersion: format.NewestStateVersion + 1})
 	require.NoError(t, err)
 	require.NoError(t, s.DB.Set([]byte("sG"), newer, pebble.NoSync))
-	require.ErrorContains(t, s.Machine.Reload(s.DB), "format version 2 is newer")
+	require.ErrorContains(t, s.Machine.Reload(s.DB), "is newer than version")
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -43,7 +44,10 @@ func (t *transaction) releaseHolding(holdingID []byte) {
 }
 
 func (t *transaction) renewSession(r request, renewal *pb.RenewSession) (*pb.Result, error) {
-	if err := checkLimit("the number of live IDs", len(renewal.LiveIds), MaxLiveIDs); err != nil {
+	if err := cmp.Or(
+		checkLimit("the number of live IDs", len(renewal.LiveIds), MaxLiveIDs),
+		checkLimit("the number of pending purges", len(renewal.Erasure.GetPendingIndexes()), MaxListLength),
+	); err != nil {
 		return nil, err
 	}
 	result := &pb.Result{LeaseTtlNs: t.global.LeaseTtlNs}
@@ -55,11 +59,14 @@ func (t *transaction) renewSession(r request, renewal *pb.RenewSession) (*pb.Res
 		notHeld[string(liveID)] = true
 	}
 	observedIndex := min(renewal.ObservedIndex, t.global.Index)
+	if t.global.FenceIndex > 0 && renewal.ObservedIndex > t.global.Index {
+		observedIndex = t.global.FenceIndex // The executor saw entries that were lost, so its index says nothing about later ones.
+	}
 	budget := workBudget(maxReleasesPerEntry)
 	for holdingID, openedIndex := range t.scan(makeHoldingKey(r.Session, nil), nil) {
-		if notHeld[string(holdingID)] {
+		if notHeld[string(holdingID)] && decodeNumber(openedIndex) > t.global.FenceIndex {
 			delete(notHeld, string(holdingID))
-		} else if decodeNumber(openedIndex) <= observedIndex {
+		} else if decodeNumber(openedIndex) <= max(observedIndex, t.global.FenceIndex) {
 			if result.InProgress = !budget.spend(1); result.InProgress {
 				return result, nil
 			}
@@ -73,6 +80,11 @@ func (t *transaction) renewSession(r request, renewal *pb.RenewSession) (*pb.Res
 	key := makeKey(tableAcknowledgement, []byte(r.Session))
 	if observedIndex >= getRecord[pb.AcknowledgementRecord](&t.store, key).GetObservedIndex() {
 		t.setRecord(key, &pb.AcknowledgementRecord{ObservedIndex: observedIndex, UnresolvedIds: result.ExpiredMountIds})
+	}
+	if renewal.Erasure != nil && t.isActive(format.StateVersion2) {
+		session := t.getSession(r.Session)
+		session.Erasure = renewal.Erasure
+		t.setRecord(makeKey(tableSession, []byte(r.Session)), session)
 	}
 	t.extendLease(r.Session)
 	return result, nil
@@ -123,8 +135,9 @@ func (t *transaction) findOwnMount(r request, mountID, workspaceID []byte) (*pb.
 	}
 	mount := t.getMount(mountID)
 	switch {
-	case mount == nil:
-		return nil, apierror.New(apierror.BaseExpired, "mount %x no longer pins its base: it was closed or its lease expired", mountID)
+	case mount == nil || t.isFenced(mount.Session, mountID):
+		return nil, apierror.New(apierror.BaseExpired, "mount %x no longer pins its base: it was closed, its lease expired, or storage recovered from a loss",
+			mountID)
 	case mount.Session != r.Session:
 		return nil, apierror.New(apierror.PermissionDenied, "mount %x belongs to executor %q, not %q", mountID, mount.Session, r.Session)
 	case !bytes.Equal(mount.WorkspaceId, workspaceID):
@@ -159,7 +172,11 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 	if t.isOutsideRequestWindow(r) || r.IssuedClock < t.getSession(r.Session).ExpiredClock {
 		return nil, newRequestExpired(r)
 	}
-	generation, err := t.findGeneration(workspace, open.Generation)
+	checkpoint, err := t.findResumedCheckpoint(workspace, open)
+	if err != nil {
+		return nil, err
+	}
+	generation, err := t.findGeneration(workspace, cmp.Or(checkpoint.GetInfo().GetGeneration(), open.Generation))
 	if err == nil && open.SourceGeneration != 0 {
 		_, err = t.findGeneration(workspace, open.SourceGeneration)
 	}
@@ -172,6 +189,7 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 	mount := &pb.MountRecord{
 		Id: open.MountId, Writer: t.global.Index, Session: r.Session, WorkspaceId: workspace.Id,
 		Generation: generation.Info.Generation, SourceGeneration: open.SourceGeneration, OpenedNs: r.WallTimeNs, Labels: open.Labels,
+		Inherited: checkpoint.GetInherited(),
 	}
 	t.setRecord(makeKey(tableMount, mount.Id), mount)
 	t.addHolding(r.Session, mount.Id)
@@ -180,7 +198,10 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 }
 
 func (t *transaction) describeMount(workspace *pb.WorkspaceRecord, generation *pb.GenerationRecord) *pb.Result {
-	return &pb.Result{Workspace: describeWorkspace(workspace), Generation: generation.Info, LeaseTtlNs: t.global.LeaseTtlNs}
+	if len(generation.LateKeyedDigest) > 0 {
+		generation.Info.KeyedDigest = generation.LateKeyedDigest
+	}
+	return &pb.Result{Workspace: describeWorkspace(workspace), Generation: generation.Info, LeaseTtlNs: t.global.LeaseTtlNs, DigestKey: t.global.DigestKey}
 }
 
 func (t *transaction) closeMounts(r request, closing *pb.CloseMounts) (*pb.Result, error) {
@@ -204,6 +225,7 @@ func (t *transaction) closeMount(mount *pb.MountRecord) {
 // addMountPins also saves the workspace. A mount's own commits need no pin record, because they name the mount.
 func (t *transaction) addMountPins(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, delta int64) {
 	t.addPin(workspace, mount.Generation, delta)
+	t.addInheritedPins(workspace, mount.Inherited, delta)
 	if mount.SourceGeneration != 0 {
 		t.addPin(workspace, mount.SourceGeneration, delta)
 	}
@@ -221,7 +243,9 @@ func (t *transaction) addPin(workspace *pb.WorkspaceRecord, generation uint64, d
 	} else {
 		t.delete(key)
 	}
-	workspace.PinCount += delta
+	if workspace.PinCount += delta; t.isExpiredAndUnpinned(workspace) {
+		t.startTimer(timerForkExpiry, t.global.Clock, workspace.Id, nil)
+	}
 	if delta < 0 && generation < workspace.Head {
 		t.noteGarbage(workspace, t.getRetentionStart())
 	}

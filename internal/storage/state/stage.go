@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -99,9 +101,10 @@ func (t *transaction) closeStage(stage *pb.StageRecord, workspace *pb.WorkspaceR
 	t.delete(makeKey(tableBatch, stage.Id))
 	if stage.Fork == nil {
 		t.delete(makeHoldingKey(stage.Session, stage.Id))
-	} else {
-		source := t.getWorkspace(stage.Fork.SourceId)
-		t.addPin(source, stage.Fork.Generation, -1)
+	}
+	if progress := cmp.Or(stage.Fork, stage.Parent); progress != nil {
+		source := t.getWorkspace(progress.SourceId)
+		t.addPin(source, progress.Generation, -1)
 		t.saveWorkspace(source)
 	}
 	if workspace != nil {
@@ -131,16 +134,16 @@ func (t *transaction) abortStage(stage *pb.StageRecord) {
 	}
 }
 
-// expireStage aborts the stage with this number if it is idle, and otherwise restarts its timer.
-func (t *transaction) expireStage(stageID []byte, number uint64) {
+// expireStage aborts the stage with this number if it has been idle for timeout, and otherwise restarts its timer of that kind.
+func (t *transaction) expireStage(kind timerKind, timeout time.Duration, stageID []byte, number uint64) {
 	stage := t.getStage(stageID)
 	if stage.GetNumber() != number {
 		return
 	}
-	if stage.TouchedClock+int64(StageTimeout) <= t.global.Clock {
+	if stage.TouchedClock+int64(timeout) <= t.global.Clock {
 		t.abortStage(stage)
 	} else {
-		t.startTimer(timerStage, stage.TouchedClock, stageID, encodeNumber(number))
+		t.startTimer(kind, stage.TouchedClock, stageID, encodeNumber(number))
 	}
 }
 
@@ -152,12 +155,20 @@ func (t *transaction) stageDelta(r request, batch *pb.StageDelta) (*pb.Result, e
 	if batch.BatchIndex < stage.BatchCount {
 		return &pb.Result{}, nil
 	}
+	if t.isEarlyBatch(stage, batch) {
+		return &pb.Result{}, t.storeEarlyBatch(stage, batch)
+	}
 	if batch.BatchIndex > stage.BatchCount || len(stage.RequestId) > 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "stage %x has %d batches and cannot take batch %d", stage.Id, stage.BatchCount, batch.BatchIndex)
 	}
 	entries, err := parseDelta(batch.Delta, string(stage.LastPath))
 	if err != nil {
 		return nil, err
+	}
+	if stage.Parent != nil && (!t.copyLayers(workspace, stage, stage.Parent) || !t.countInheritedChildren(workspace, batch.Delta.GetChanges(), nil)) {
+		t.saveStage(stage)
+		t.saveWorkspace(workspace)
+		return &pb.Result{InProgress: true}, nil
 	}
 	if err := t.storeChunks(workspace, batch.Delta); err != nil {
 		return nil, err
@@ -181,9 +192,10 @@ func (t *transaction) stageDelta(r request, batch *pb.StageDelta) (*pb.Result, e
 		stage.LastPath = []byte(entries[len(entries)-1].Path)
 	}
 	stage.BatchCount++
+	err = t.countEarlyBatches(stage)
 	t.saveStage(stage)
 	t.saveWorkspace(workspace)
-	return &pb.Result{}, nil
+	return &pb.Result{}, err
 }
 
 func makeBatchKey(stage *pb.StageRecord, batchIndex uint32) []byte {
@@ -212,7 +224,10 @@ func (t *transaction) findOrOpenStage(r request, batch *pb.StageDelta) (stage *p
 	}
 	stage.MountId = batch.MountId
 	t.addHolding(r.Session, stage.Id)
-	return stage, workspace, nil
+	if len(batch.ParentId) > 0 && t.isActive(format.StateVersion2) {
+		err = t.setStageParent(workspace, stage, batch)
+	}
+	return stage, workspace, err
 }
 
 func checkStageTarget(stage *pb.StageRecord, mountID, workspaceID []byte) error {
@@ -228,7 +243,9 @@ func (t *transaction) importBatch(workspace *pb.WorkspaceRecord, stage *pb.Stage
 	if err := e.applyBatch(delta, entries, stage); err != nil {
 		return err
 	}
-	e.saveBatch()
+	if e.saveBatch(); stage.Parent != nil {
+		return nil // A later batch may delete entries.
+	}
 	return manifest.ValidateTotals(stage.Progress.Totals.EntryCount, stage.Progress.Totals.TotalBytes)
 }
 
@@ -255,6 +272,9 @@ func (t *transaction) commitStage(r request, workspace *pb.WorkspaceRecord, moun
 		return nil, err
 	}
 	if len(stage.RequestId) == 0 {
+		if err := t.checkNoEarlyBatch(stage); err != nil {
+			return nil, err
+		}
 		stage.RequestId = r.RequestId
 		workspace.PublishQueue = append(workspace.PublishQueue, &pb.StageReference{Id: stage.Id, Number: stage.Number})
 		t.set(makeKey(tableBatch, stage.Id), bytes.Clone(r.encoded))
@@ -278,13 +298,20 @@ func (t *transaction) commitStage(r request, workspace *pb.WorkspaceRecord, moun
 
 // prepareBatch turns the next stored batch into staged rows, and judges the commit after the last one.
 func (t *transaction) prepareBatch(r request, workspace *pb.WorkspaceRecord, mount *pb.MountRecord, stage *pb.StageRecord) (*pb.Result, error) {
+	batchKey := makeBatchKey(stage, stage.PreparedBatchCount)
+	delta := decodeRecord[pb.Delta](t.get(batchKey))
+	if !t.countInheritedChildren(workspace, delta.Changes, stage.Progress.RemovedDirectories) {
+		t.saveStage(stage)
+		return &pb.Result{InProgress: true}, nil
+	}
+	entries, err := parseChanges(delta.Changes, "")
+	abortOnError(err)
 	e := t.openEditor(workspace, mount, stage.Progress)
 	defer e.close()
 	e.stageNumber = stage.Number
-	batchKey := makeBatchKey(stage, stage.PreparedBatchCount)
-	delta := decodeRecord[pb.Delta](t.get(batchKey))
-	entries, err := parseChanges(delta.Changes, "")
-	abortOnError(err)
+	if err := e.readConcurrency(r.GetCommit()); err != nil {
+		return nil, err
+	}
 	if err := e.applyBatch(delta, entries, stage); err != nil {
 		return nil, err
 	}
@@ -299,7 +326,9 @@ func (t *transaction) prepareBatch(r request, workspace *pb.WorkspaceRecord, mou
 		return &pb.Result{InProgress: true}, nil
 	}
 	result, err := e.finishCommit(r)
-	if err == nil {
+	if result.GetOmissions().GetIsComplete() {
+		t.abortStage(stage)
+	} else if err == nil {
 		t.closeStage(stage, workspace)
 		t.saveWorkspace(workspace)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -159,11 +160,9 @@ func (s *store) scanRange(prefix, lower, upper []byte, begin, step func(*pebble.
 func (s *store) getGlobal() *pb.GlobalRecord {
 	global := getRecord[pb.GlobalRecord](s, makeKey(tableGlobal))
 	if global == nil {
-		return &pb.GlobalRecord{FormatVersion: formatVersion, RetentionNs: int64(DefaultRetention), LeaseTtlNs: int64(DefaultLeaseTTL)}
+		return &pb.GlobalRecord{FormatVersion: format.StateVersion1, RetentionNs: int64(DefaultRetention), LeaseTtlNs: int64(DefaultLeaseTTL)}
 	}
-	if global.FormatVersion > formatVersion {
-		abortOnError(fmt.Errorf("format version %d is newer than version %d, which this build supports", global.FormatVersion, formatVersion))
-	}
+	abortOnError(checkSupported(global.FormatVersion))
 	return global
 }
 

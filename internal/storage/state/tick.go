@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -31,8 +32,14 @@ const (
 	timerRequestKey       timerKind = 'k' // a key of tableRequestKey
 	timerDroppedLayout    timerKind = 'l' // layout
 	timerStage            timerKind = 's' // stage -> stage number
+	timerFork             timerKind = 'f' // a fork's stage -> stage number
 	timerDeletedWorkspace timerKind = 'd' // workspace
 	timerPurge            timerKind = 'p' // workspace
+	timerPurgeRecord      timerKind = 'x' // workspace -> finish index
+
+	// These timers have the duration 0, and start at their deadline.
+	timerCheckpoint timerKind = 'c' // checkpoint
+	timerForkExpiry timerKind = 'e' // workspace
 )
 
 func (t *transaction) startTimer(kind timerKind, clock int64, subject, value []byte) {
@@ -42,10 +49,11 @@ func (t *transaction) startTimer(kind timerKind, clock int64, subject, value []b
 // getRetentionStart returns the newest clock that is no longer within the retention.
 func (t *transaction) getRetentionStart() int64 { return t.global.Clock - t.global.RetentionNs }
 
-func (t *transaction) applyTick(tick *pb.Tick) *pb.Result {
+func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	if !tick.KeepSettings {
-		t.global.RetentionNs, t.global.LeaseTtlNs = clampDuration(tick.RetentionNs), clampDuration(tick.LeaseTtlNs)
+		t.applySettings(tick)
 	}
+	t.revokeRemovedMembers()
 	result := &pb.Result{InProgress: t.expireSessions()}
 	fire := func(kind timerKind, duration int64, handle func(subject, value []byte, budget *workBudget)) {
 		t.flush() // The scan must see the timers that earlier handlers started.
@@ -55,9 +63,29 @@ func (t *transaction) applyTick(tick *pb.Tick) *pb.Result {
 	resultDuration := max(t.global.RetentionNs, int64(RequestWindow)+1)
 	fire(timerResult, resultDuration, func(requestID, owner []byte, _ *workBudget) { t.pruneResult(requestID, owner) })
 	fire(timerRequestKey, resultDuration, func(key, _ []byte, _ *workBudget) { t.delete(key) })
-	fire(timerDroppedLayout, 2*int64(UploadGrace)+1, func(layoutID, _ []byte, _ *workBudget) { t.delete(makeKey(tableDroppedLayout, layoutID)) })
-	fire(timerStage, int64(StageTimeout), func(stageID, number []byte, _ *workBudget) { t.expireStage(stageID, decodeNumber(number)) })
+	fire(timerDroppedLayout, 2*int64(UploadGrace)+1, func(layoutID, _ []byte, _ *workBudget) {
+		// DropUploads may have dropped the layout again, with a later timer.
+		if key := makeKey(tableDroppedLayout, layoutID); t.get(key) != nil && decodeClock(t.get(key))+2*int64(UploadGrace) < t.global.Clock {
+			t.delete(key)
+		}
+	})
+	fireStages := func(kind timerKind, timeout time.Duration) {
+		fire(kind, int64(timeout), func(stageID, number []byte, _ *workBudget) {
+			t.expireStage(kind, timeout, stageID, decodeNumber(number))
+		})
+	}
+	fireStages(timerStage, StageTimeout)
+	fireStages(timerFork, ForkTimeout)
+	fire(timerCheckpoint, 0, func(checkpointID, _ []byte, budget *workBudget) {
+		holder := t.getWorkspace(checkpointID)
+		budget.spend(len(holder.GetCheckpoint().GetInherited()))
+		t.removeCheckpoint(holder)
+	})
+	fire(timerForkExpiry, 0, func(workspaceID, _ []byte, _ *workBudget) { t.expireFork(r, workspaceID) })
 	fire(timerDeletedWorkspace, t.global.RetentionNs, func(workspaceID, _ []byte, _ *workBudget) { t.expireDeletedWorkspace(workspaceID) })
+	fire(timerPurgeRecord, max(t.global.RetentionNs, int64(minPurgeRecordDuration)), func(workspaceID, finishIndex []byte, _ *workBudget) {
+		t.prunePurge(workspaceID, decodeNumber(finishIndex))
+	})
 	fire(timerPurge, 0, func(workspaceID, _ []byte, budget *workBudget) { t.purgeWorkspace(workspaceID, budget) })
 	return result
 }

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -146,5 +146,5 @@ func GetDelta(command *pb.Command) *pb.Delta {
 }
 
 func getPayload(command *pb.Command) *pb.Payload {
-	return cmp.Or(command.GetCommit().GetPayload(), command.GetCreateWorkspace().GetPayload())
+	return cmp.Or(command.GetCommit().GetPayload(), command.GetCreateWorkspace().GetPayload(), command.GetCreateCheckpoint().GetPayload())
 }

@@ -3,12 +3,13 @@ package state
 import (
 	"cmp"
 	"math"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -22,23 +23,18 @@ const maxPageBytes = 1 << 20
 // It is not safe for concurrent use. What it returns belongs to the caller.
 type View struct {
 	store
+	chunkOwners [][]byte
 }
 
 // NewView returns a view of reader, which must not change, such as a Pebble snapshot.
 func NewView(reader pebble.Reader) *View {
-	return &View{store{reader: reader, counts: &accessCounts{}}}
+	return &View{store: store{reader: reader, counts: &accessCounts{}}}
 }
 
 // GetGlobal returns the index and clock of the last applied command, and the settings.
 func (v *View) GetGlobal() (_ *pb.GlobalRecord, err error) {
 	defer catchFailure(&err)
 	return v.getGlobal(), nil
-}
-
-// GetClock returns the log clock.
-func (v *View) GetClock() (int64, error) {
-	global, err := v.GetGlobal()
-	return global.GetClock(), err
 }
 
 // GetUploadHorizon returns the stored_clock below which no receipt is accepted, now or later.
@@ -62,7 +58,11 @@ func (v *View) ListWorkspaces(request *pb.ListWorkspacesRequest) (_ *pb.ListWork
 	defer catchFailure(&err)
 	response := &pb.ListWorkspacesResponse{}
 	var page pageBudget
-	for _, workspaceID := range v.scan(makeKey(tableName), getSuccessor([]byte(request.GetAfter()))) {
+	prefix, start := request.GetPrefix(), string(getSuccessor([]byte(request.GetAfter())))
+	for name, workspaceID := range v.scan(makeKey(tableName), []byte(max(prefix, start))) {
+		if !strings.HasPrefix(string(name), prefix) {
+			break
+		}
 		info := describeWorkspace(v.getWorkspace(workspaceID))
 		if response.More = !page.add(info, maxPageLength); response.More {
 			break
@@ -99,13 +99,10 @@ func (v *View) ListOpenMounts(request *pb.ListOpenMountsRequest) (_ *pb.ListOpen
 // LookupRequest returns the result that is recorded under the command's request_key.
 func (v *View) LookupRequest(request *pb.LookupRequestRequest) (_ *pb.LookupRequestResponse, err error) {
 	defer catchFailure(&err)
-	response := &pb.LookupRequestResponse{}
-	if key := getScopedKey(request.GetCommand()); key != nil {
-		response.Result = getRecord[pb.Result](&v.store, key)
-	}
+	global := v.getGlobal()
+	response := &pb.LookupRequestResponse{Result: v.findKeyedResult(global, request.GetCommand())}
 	if response.Result != nil {
-		global := v.getGlobal()
-		response.Result.Index, response.Result.Clock, response.Result.Replayed = global.Index, global.Clock, true
+		response.Result.Index, response.Result.Clock = global.Index, global.Clock
 	}
 	return response, nil
 }
@@ -125,6 +122,9 @@ func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err e
 	end := encodeNumber(cmp.Or(request.BeforeGeneration, math.MaxUint64))
 	for _, value := range v.scanBackward(makeKey(tableGeneration, workspace.Id), end) {
 		record := decodeRecord[pb.GenerationRecord](value)
+		if record.Info.Generation < workspace.PurgedBefore {
+			break
+		}
 		if len(request.Path) > 0 && !rows.hasChanged(record, string(request.Path)) {
 			continue
 		}
@@ -141,7 +141,7 @@ func (v *View) ReadLog(request *pb.ReadLogRequest) (_ *pb.ReadLogResponse, err e
 func (r *rowReader) hasChanged(record *pb.GenerationRecord, directory string) (isChanged bool) {
 	generation := record.Info.Generation
 	if generation == 1 {
-		return r.findVersion(directory, generation).generation == generation
+		return r.findVersion(directory, generation).getKind() != manifest.Absent
 	}
 	r.visitChangedPaths(r.workspace, record, func(path []byte) bool {
 		isChanged = manifest.IsWithin(string(path), directory) && r.findVersion(string(path), generation).generation == generation
@@ -150,34 +150,51 @@ func (r *rowReader) hasChanged(record *pb.GenerationRecord, directory string) (i
 	return isChanged
 }
 
-// GetInlineChunk returns the encoded chunk, or nil if the workspace does not have it inline.
+// GetInlineChunk returns the encoded chunk, or nil if neither the workspace nor one of its bases has it inline.
 func (v *View) GetInlineChunk(workspaceID id.Workspace, hash chunk.Hash) (_ []byte, err error) {
 	defer catchFailure(&err)
-	return v.getInlineChunk(workspaceID.Bytes(), hash[:]), nil
+	return v.getInlineChunk(v.listChunkOwners(workspaceID), hash[:]), nil
 }
 
-// ListInlineHashes returns the set of the workspace's inline chunks, which compaction keeps small.
+// listChunkOwners returns the IDs of the workspace and its bases. It remembers its last answer.
+func (v *View) listChunkOwners(workspaceID id.Workspace) [][]byte {
+	if v.chunkOwners == nil || id.Workspace(v.chunkOwners[0]) != workspaceID {
+		v.chunkOwners = listLayerIDs(cmp.Or(v.getWorkspace(workspaceID.Bytes()), &pb.WorkspaceRecord{Id: workspaceID.Bytes()}))
+	}
+	return v.chunkOwners
+}
+
+// ListInlineHashes returns the set of the inline chunks of the workspace and its bases, which compaction keeps small.
 func (v *View) ListInlineHashes(workspaceID id.Workspace) (_ map[chunk.Hash]bool, err error) {
 	defer catchFailure(&err)
 	hashes := map[chunk.Hash]bool{}
-	for hash := range v.scan(makeKey(tableInlineChunk, workspaceID.Bytes()), nil) {
-		hashes[chunk.Hash(hash)] = true
+	for _, ownerID := range v.listChunkOwners(workspaceID) {
+		for hash := range v.scan(makeKey(tableInlineChunk, ownerID), nil) {
+			hashes[chunk.Hash(hash)] = true
+		}
 	}
 	return hashes, nil
 }
 
-func (s *store) getInlineChunk(workspaceID, hash []byte) []byte {
-	if value := s.get(makeKey(tableInlineChunk, workspaceID, hash)); value != nil {
-		return value[8:]
+func (s *store) getInlineChunk(ownerIDs [][]byte, hash []byte) []byte {
+	for _, ownerID := range ownerIDs {
+		if value := s.get(makeKey(tableInlineChunk, ownerID, hash)); value != nil {
+			return value[8:]
+		}
 	}
 	return nil
 }
 
-// ListWorkspacePacks returns the packs of the workspace and its open stages, by ID. An unknown workspace has none.
+// ListWorkspacePacks returns the distinct packs of the workspace, its open stages and its bases. An unknown workspace has none.
 func (v *View) ListWorkspacePacks(workspaceID id.Workspace) (packs []*pb.Pack, err error) {
 	defer catchFailure(&err)
-	for packID := range v.scan(makeKey(tablePackReference, workspaceID.Bytes()), nil) {
-		packs = append(packs, v.getPack(packID).GetPack())
+	isListed := map[id.Pack]bool{}
+	for _, ownerID := range v.listChunkOwners(workspaceID) {
+		for packID := range v.scan(makeKey(tablePackReference, ownerID), nil) {
+			if !isListed[id.Pack(packID)] {
+				isListed[id.Pack(packID)], packs = true, append(packs, v.getPack(packID).GetPack())
+			}
+		}
 	}
 	return packs, nil
 }
@@ -215,7 +232,8 @@ func (v *View) IsLayoutDropped(layoutID id.Layout) (_ bool, err error) {
 // VisitGenerations calls visit for each retained generation, oldest first, until it fails.
 func (v *View) VisitGenerations(workspaceID id.Workspace, visit func(*pb.GenerationInfo) error) (err error) {
 	defer catchFailure(&err)
-	for _, value := range v.scan(makeKey(tableGeneration, workspaceID.Bytes()), nil) {
+	first := encodeNumber(v.getWorkspace(workspaceID.Bytes()).GetPurgedBefore())
+	for _, value := range v.scan(makeKey(tableGeneration, workspaceID.Bytes()), first) {
 		if err := visit(decodeRecord[pb.GenerationRecord](value).Info); err != nil {
 			return err
 		}

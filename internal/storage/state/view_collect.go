@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -51,25 +51,29 @@ func (v *View) ListDueWorkspaces(limit int) (due []DueWorkspace, err error) {
 type Expiry struct {
 	// Generations can be expired.
 	Generations []uint64
+	// IsTruncated means that there may be more.
+	IsTruncated bool
 	// Finish ends the pass, and says whether it is a full one.
 	Finish *pb.FinishCollection
 	// IsIdle means that Finish would change nothing.
 	IsIdle bool
+	// PurgeIndex is the start_index of the workspace's pending purge, or 0.
+	PurgeIndex uint64
 }
 
 // PlanExpiry plans a full pass if one is due or isForced, and otherwise a pass that only compacts.
 func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, err error) {
 	defer catchFailure(&err)
-	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	workspace, err := v.findStoredWorkspace(workspaceID.Bytes())
 	if err != nil {
 		return Expiry{}, err
 	}
-	global, debt := v.getGlobal(), getDebt(workspace)
+	global, debt, purgeIndex := v.getGlobal(), getDebt(workspace), v.getPendingPurgeIndex(workspace.Id)
 	finish := &pb.FinishCollection{
 		WorkspaceId: workspace.Id, SnapshotIndex: global.Index, SnapshotClock: global.Clock, PaidDebt: debt,
-		IsFull: isForced || workspace.GarbageClock != nil && getFullPassClock(global, *workspace.GarbageClock) <= global.Clock,
+		IsFull: isForced || purgeIndex != 0 || workspace.GarbageClock != nil && getFullPassClock(global, *workspace.GarbageClock) <= global.Clock,
 	}
-	expiry := Expiry{Finish: finish, IsIdle: workspace.QueuedClock == nil && debt.InlineCount+debt.PackCount == 0}
+	expiry := Expiry{Finish: finish, IsIdle: workspace.QueuedClock == nil && debt.InlineCount+debt.PackCount == 0, PurgeIndex: purgeIndex}
 	if !finish.IsFull {
 		return expiry, nil
 	}
@@ -80,7 +84,7 @@ func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, er
 		}
 		clock := v.getSupersededClock(workspace, record.Info.Generation)
 		if clock+global.RetentionNs > global.Clock || len(expiry.Generations) == maxGarbageCount {
-			finish.GarbageClock, expiry.IsIdle = &clock, false
+			finish.GarbageClock, expiry.IsIdle, expiry.IsTruncated = &clock, false, len(expiry.Generations) == maxGarbageCount
 			break
 		}
 		expiry.Generations = append(expiry.Generations, record.Info.Generation)
@@ -94,8 +98,10 @@ type Inventory struct {
 	Index           uint64
 	SweepIndex      uint64
 	CompactionEpoch uint64
-	Packs           []*pb.PackRecord
-	InlineChunks    []InlineChunk
+	// PurgeIndex is as in Expiry. Unless it is 0, no unmarked chunk may stay.
+	PurgeIndex   uint64
+	Packs        []*pb.PackRecord
+	InlineChunks []InlineChunk
 }
 
 // InlineChunk describes a chunk that is stored in the replicated state.
@@ -107,12 +113,12 @@ type InlineChunk struct {
 // ReadInventory returns what a CompactWorkspace that is based on this view may remove.
 func (v *View) ReadInventory(workspaceID id.Workspace) (_ *Inventory, err error) {
 	defer catchFailure(&err)
-	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	workspace, err := v.findStoredWorkspace(workspaceID.Bytes())
 	if err != nil {
 		return nil, err
 	}
 	index := v.getGlobal().Index
-	inventory := &Inventory{Index: index, SweepIndex: index + 1, CompactionEpoch: workspace.CompactionEpoch}
+	inventory := &Inventory{Index: index, SweepIndex: index + 1, CompactionEpoch: workspace.CompactionEpoch, PurgeIndex: v.getPendingPurgeIndex(workspace.Id)}
 	if len(workspace.Stages) > 0 {
 		inventory.SweepIndex = workspace.Stages[0].Number
 	}
@@ -141,20 +147,20 @@ func markRow(record *pb.RowRecord, isInHead bool, mark MarkFunc) {
 	}
 }
 
-// MarkHead marks the chunks of the head alone. Its cost does not depend on the history.
+// MarkHead marks the chunks of the head's own rows. Its cost does not depend on the history.
 func (v *View) MarkHead(ctx context.Context, workspaceID id.Workspace, mark MarkFunc) (err error) {
 	defer catchFailure(&err)
-	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	workspace, err := v.findStoredWorkspace(workspaceID.Bytes())
 	if err != nil {
 		return err
 	}
 	rows := v.openRows(workspace)
 	defer rows.close()
-	for path := range rows.scanPaths(nil) {
+	for path := range rows.scanUpperPaths(nil, 1) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		version, _ := rows.advance(path, workspace.Head)
+		version, _ := rows.layerReader.advance(path, workspace.Head)
 		markRow(version.RowRecord, true, mark)
 	}
 	return nil
@@ -176,7 +182,7 @@ func (g *Garbage) add(t table, suffix []byte) {
 	}
 }
 
-// A marker scans all records of one workspace.
+// A marker scans all records of one workspace. The chunks of an inherited row are marked in its base, whose generation is a root there.
 type marker struct {
 	*rowReader
 	Garbage
@@ -190,7 +196,7 @@ type marker struct {
 // MarkRetained marks the chunks of all retained generations, and returns the records that they do not need.
 func (v *View) MarkRetained(ctx context.Context, workspaceID id.Workspace, mark MarkFunc) (_ *Garbage, err error) {
 	defer catchFailure(&err)
-	workspace, err := v.findWorkspaceByID(workspaceID.Bytes())
+	workspace, err := v.findStoredWorkspace(workspaceID.Bytes())
 	if err != nil {
 		return nil, err
 	}
@@ -200,11 +206,11 @@ func (v *View) MarkRetained(ctx context.Context, workspaceID id.Workspace, mark 
 		m.retained = append(m.retained, decodeNumber(generation))
 	}
 	m.OldestGeneration = m.retained[0]
-	for path := range m.scanPaths(nil) {
+	for path := range m.scanUpperPaths(nil, 1) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		m.sweepVersions(m.markVersions(path))
+		m.sweepVersions(path, m.markVersions(path))
 	}
 	for directory, value := range v.scan(makeKey(tableSummary, workspace.Id), nil) {
 		summary := decodeRecord[pb.SummaryRecord](value)
@@ -222,6 +228,7 @@ func (v *View) MarkRetained(ctx context.Context, workspaceID id.Workspace, mark 
 			m.add(tablePublication, suffix)
 		}
 	}
+	m.markChangeSets()
 	return &m.Garbage, nil
 }
 
@@ -275,10 +282,11 @@ func (m *marker) markVersions(path string) (versions []markedVersion) {
 	return versions
 }
 
-func (m *marker) sweepVersions(versions []markedVersion) {
+// sweepVersions keeps an optional tombstone above a row that stays or is inherited.
+func (m *marker) sweepVersions(path string, versions []markedVersion) {
 	hasOlderRow := false
 	for _, version := range slices.Backward(versions) {
-		if version.isVisible && (hasOlderRow || !version.isOptional) {
+		if version.isVisible && (hasOlderRow || !version.isOptional || m.findInherited(path).RowRecord != nil) {
 			hasOlderRow, m.usedStages[version.stageNumber] = true, true
 		} else {
 			m.add(tableRow, version.keySuffix)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"iter"
@@ -9,8 +10,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -35,13 +36,13 @@ func (p *pageBudget) add(element proto.Message, maxLength int) bool {
 // An inlineCollector finds the inline chunks of the entries of one response.
 type inlineCollector struct {
 	store          *store
-	workspaceID    []byte
+	ownerIDs       [][]byte
 	remainingBytes int64
 	seen           map[chunk.Hash]bool
 }
 
-func (s *store) newInlineCollector(workspaceID []byte, maxBytes int64) *inlineCollector {
-	return &inlineCollector{store: s, workspaceID: workspaceID, remainingBytes: min(maxBytes, maxAttachedBytes), seen: map[chunk.Hash]bool{}}
+func (s *store) newInlineCollector(workspace *pb.WorkspaceRecord, maxBytes int64) *inlineCollector {
+	return &inlineCollector{store: s, ownerIDs: listLayerIDs(workspace), remainingBytes: min(maxBytes, maxAttachedBytes), seen: map[chunk.Hash]bool{}}
 }
 
 func (c *inlineCollector) appendChunks(chunks []*pb.InlineChunk, entry *pb.Entry) []*pb.InlineChunk {
@@ -53,7 +54,7 @@ func (c *inlineCollector) appendChunks(chunks []*pb.InlineChunk, entry *pb.Entry
 			continue
 		}
 		c.seen[chunk.Hash(hash)] = true
-		if data := c.store.getInlineChunk(c.workspaceID, hash); data != nil && int64(len(data)) <= c.remainingBytes {
+		if data := c.store.getInlineChunk(c.ownerIDs, hash); data != nil && int64(len(data)) <= c.remainingBytes {
 			c.remainingBytes -= int64(len(data))
 			chunks = append(chunks, &pb.InlineChunk{Hash: hash, Data: data})
 		}
@@ -71,14 +72,18 @@ func (v *View) ReadEntries(request *pb.ReadEntriesRequest) (_ *pb.ReadEntriesRes
 	rows := v.openRows(workspace)
 	defer rows.close()
 	response := &pb.ReadEntriesResponse{Index: v.getGlobal().Index, HeadGeneration: workspace.Head}
-	authors, inline := v.newAuthorCache(workspace), v.newInlineCollector(workspace.Id, request.MaxInlineBytes)
+	authors, inline := v.newAuthorCache(workspace), v.newInlineCollector(workspace, request.MaxInlineBytes)
 	for _, path := range request.Paths {
 		if err := validatePathOrRoot(path); err != nil {
 			return nil, err
 		}
 		version := rows.findVersion(string(path), workspace.Head)
-		entry := version.getEntry(string(path))
-		response.Entries = append(response.Entries, &pb.HeadEntry{Entry: entry, ChangedGeneration: version.generation, Author: authors.getAuthor(version.generation)})
+		entry, generation := version.getEntry(string(path)), version.getContentGeneration()
+		author, labels := authors.describeGeneration(generation)
+		response.Entries = append(response.Entries, &pb.HeadEntry{Entry: entry, ChangedGeneration: generation, Author: author, Labels: labels})
+		if version.getKind() == manifest.Directory {
+			response.Entries[len(response.Entries)-1].ReplacedGeneration = v.getSummary(workspace, string(path)).ReplacedGeneration
+		}
 		response.InlineChunks = inline.appendChunks(response.InlineChunks, entry)
 	}
 	return response, nil
@@ -115,20 +120,33 @@ func (v *View) readManifest(request *pb.ReadManifestRequest, maxChangeCount *int
 		return err
 	}
 	to, err := v.findGeneration(workspace, request.ToGeneration)
+	fromWorkspace := workspace
+	if err == nil && len(request.FromWorkspaceId) > 0 {
+		fromWorkspace, err = v.findStoredWorkspace(request.FromWorkspaceId)
+	}
 	var from *pb.GenerationRecord
 	if err == nil && request.FromGeneration != 0 {
-		from, err = v.findGeneration(workspace, request.FromGeneration)
+		from, err = v.findGeneration(fromWorkspace, request.FromGeneration)
 	}
 	if err != nil {
 		return err
 	}
-	differences, err := v.planDifference(workspace, from, to, request.IgnoresTimes, maxChangeCount)
+	var differences iter.Seq2[*pb.Entry, row]
+	if from == nil || bytes.Equal(fromWorkspace.Id, workspace.Id) {
+		differences, err = v.planDifference(workspace, from, to, maxChangeCount)
+	} else {
+		differences, err = v.planForkDifference(fromWorkspace, workspace, from, to)
+	}
 	if err != nil {
 		return err
 	}
-	inline := v.newInlineCollector(workspace.Id, request.MaxInlineBytes)
+	inline := v.newInlineCollector(workspace, request.MaxInlineBytes)
 	page, budget := &pb.ManifestPage{}, pageBudget{}
-	for entry, existed := range differences {
+	for entry, before := range differences {
+		isTouched := request.IgnoresTimes && hasSameContent(before.GetEntry(), entry)
+		if isTouched && (!request.ListsTouches || entry.Kind == pb.EntryKind_ENTRY_KIND_DIRECTORY) {
+			continue
+		}
 		for !budget.add(entry, maxManifestPageLength) {
 			if err := send(page); err != nil {
 				return err
@@ -138,14 +156,22 @@ func (v *View) readManifest(request *pb.ReadManifestRequest, maxChangeCount *int
 		page.Entries = append(page.Entries, entry)
 		page.InlineChunks = inline.appendChunks(page.InlineChunks, entry)
 		if from != nil {
-			page.Existed = append(page.Existed, existed)
+			page.Existed = append(page.Existed, before.getKind() != manifest.Absent)
+		}
+		if request.ListsTouches {
+			page.IsTouched = append(page.IsTouched, isTouched)
 		}
 	}
 	return send(page)
 }
 
-// planDifference returns the entries of to that differ from those of from, each with whether its path exists in from.
-func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.GenerationRecord, ignoresTimes bool, maxChangeCount *int64) (iter.Seq2[*pb.Entry, bool], error) {
+func hasSameContent(a, b *pb.Entry) bool {
+	return a.GetKind() == b.GetKind() && a.GetMode() == b.GetMode() && a.GetSize() == b.GetSize() &&
+		bytes.Equal(a.GetChunks(), b.GetChunks()) && bytes.Equal(a.GetTarget(), b.GetTarget())
+}
+
+// planDifference returns the entries of to that differ from those of from, each with its path's row in from.
+func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.GenerationRecord, maxChangeCount *int64) (iter.Seq2[*pb.Entry, row], error) {
 	older, newer := from, to
 	if from.GetInfo().GetGeneration() > to.Info.Generation {
 		older, newer = to, from
@@ -164,12 +190,14 @@ func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.Genera
 	if maxChangeCount != nil && !isListed && scanCount > *maxChangeCount {
 		return nil, errLargeDifference
 	}
-	return func(yield func(*pb.Entry, bool) bool) {
+	return func(yield func(*pb.Entry, row) bool) {
 		rows := v.openRows(workspace)
 		defer rows.close()
 		candidates := slices.Values(paths)
-		if !isListed {
+		if older == nil {
 			candidates = rows.scanPaths(nil)
+		} else if !isListed {
+			candidates = rows.scanUpperPaths(nil, 1) // Both generations inherit the same rows.
 		}
 		for path := range candidates {
 			var before, after row
@@ -187,9 +215,7 @@ func (v *View) planDifference(workspace *pb.WorkspaceRecord, from, to *pb.Genera
 			if older == to {
 				before, after = after, before
 			}
-			isEqual := before.getKind() == after.getKind() && (after.getKind() == manifest.Absent || proto.Equal(before.Entry, after.Entry) ||
-				ignoresTimes && before.parseEntry(path).HasSameContent(after.parseEntry(path)))
-			if !isEqual && !yield(after.getEntry(path), before.getKind() != manifest.Absent) {
+			if !before.hasSameEntry(after) && !yield(after.getEntry(path), before) {
 				return
 			}
 		}

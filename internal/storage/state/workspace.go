@@ -1,12 +1,11 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -15,6 +14,7 @@ const (
 	statusBuilding = pb.WorkspaceStatus_WORKSPACE_STATUS_BUILDING
 	statusDeleted  = pb.WorkspaceStatus_WORKSPACE_STATUS_DELETED
 	statusPurging  = pb.WorkspaceStatus_WORKSPACE_STATUS_PURGING
+	statusHidden   = pb.WorkspaceStatus_WORKSPACE_STATUS_HIDDEN
 )
 
 func (s *store) getWorkspace(workspaceID []byte) *pb.WorkspaceRecord {
@@ -40,17 +40,29 @@ func (s *store) findWorkspace(name string) (*pb.WorkspaceRecord, error) {
 	return nil, apierror.New(apierror.NotFound, "workspace %q does not exist", name)
 }
 
-// findWorkspaceByID returns a workspace that is live or can be undeleted.
+// findWorkspaceByID returns a workspace that is live, can be undeleted or holds a checkpoint.
 func (s *store) findWorkspaceByID(workspaceID []byte) (*pb.WorkspaceRecord, error) {
 	workspace := s.getWorkspace(workspaceID)
-	if workspace == nil || workspace.Status != statusLive && workspace.Status != statusDeleted {
+	if workspace == nil || workspace.Status != statusLive && workspace.Status != statusDeleted && workspace.Status != statusCheckpoint {
 		return nil, apierror.New(apierror.NotFound, "the workspace with ID %.16x does not exist", workspaceID)
 	}
 	return workspace, nil
 }
 
+// findStoredWorkspace is findWorkspaceByID that also returns a hidden base.
+func (s *store) findStoredWorkspace(workspaceID []byte) (*pb.WorkspaceRecord, error) {
+	if workspace := s.getWorkspace(workspaceID); workspace.GetStatus() == statusHidden {
+		return workspace, nil
+	}
+	return s.findWorkspaceByID(workspaceID)
+}
+
 func describeWorkspace(workspace *pb.WorkspaceRecord) *pb.WorkspaceInfo {
-	return &pb.WorkspaceInfo{Id: workspace.Id, Name: workspace.Name, Generation: workspace.Head, Rules: workspace.Rules, Deleted: workspace.Status != statusLive}
+	return &pb.WorkspaceInfo{
+		Id: workspace.Id, Name: workspace.Name, Generation: workspace.Head, Rules: workspace.Rules,
+		Deleted: workspace.Status != statusLive, DeletedNs: workspace.DeletedNs, RootId: workspace.RootId, ExpiresNs: workspace.ExpiresNs,
+		MaxBytes: workspace.MaxBytes,
+	}
 }
 
 func (t *transaction) checkNameIsFree(name string) error {
@@ -68,7 +80,7 @@ func (t *transaction) newWorkspace(workspaceID []byte) (*pb.WorkspaceRecord, err
 	if t.getWorkspace(workspaceID) != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "workspace ID %x is already in use", workspaceID)
 	}
-	return &pb.WorkspaceRecord{Id: workspaceID, Status: statusBuilding}, nil
+	return &pb.WorkspaceRecord{Id: workspaceID, Status: statusBuilding, HasKeyedSum: t.getDigestKey() != nil}, nil
 }
 
 func (t *transaction) createWorkspace(r request, create *pb.CreateWorkspace) (*pb.Result, error) {
@@ -94,6 +106,9 @@ func (t *transaction) finishImport(r request, create *pb.CreateWorkspace) (*pb.W
 			return nil, nil, err
 		}
 		workspace := t.getWorkspace(stage.WorkspaceId)
+		if err := t.checkImportIsComplete(workspace, stage); err != nil {
+			return nil, nil, err
+		}
 		t.closeStage(stage, workspace)
 		return workspace, stage.Progress.Totals, nil
 	}
@@ -159,77 +174,4 @@ func (t *transaction) setTag(tag *pb.SetTag) (*pb.Result, error) {
 	t.saveGeneration(workspace, record)
 	return &pb.Result{Workspace: describeWorkspace(workspace), Generation: record.Info},
 		checkLimit("the number of tags on a generation", len(record.Info.Tags), maxTagsPerGeneration)
-}
-
-func (t *transaction) deleteWorkspace(deletion *pb.DeleteWorkspace) (*pb.Result, error) {
-	workspace, err := t.findWorkspace(deletion.Workspace)
-	if err != nil {
-		return nil, err
-	}
-	if workspace.PinCount > 0 {
-		return nil, apierror.New(apierror.Busy, "workspace %q is mounted or is being forked", workspace.Name)
-	}
-	workspace.Status, workspace.DeletedClock = statusDeleted, t.global.Clock
-	t.delete(makeKey(tableName, []byte(workspace.Name)))
-	t.set(makeKey(tableDeletedName, []byte(workspace.Name)), workspace.Id)
-	t.startTimer(timerDeletedWorkspace, t.global.Clock, workspace.Id, nil)
-	t.saveWorkspace(workspace)
-	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
-}
-
-func (t *transaction) undeleteWorkspace(undeletion *pb.UndeleteWorkspace) (*pb.Result, error) {
-	name := undeletion.Workspace
-	if err := t.checkNameIsFree(name); err != nil {
-		return nil, err
-	}
-	workspace := t.getWorkspace(t.get(makeKey(tableDeletedName, []byte(name))))
-	if workspace == nil || workspace.DeletedClock <= t.getRetentionStart() {
-		return nil, apierror.New(apierror.NotFound, "no workspace %q was deleted within the retention", name)
-	}
-	workspace.Status = statusLive
-	t.delete(makeKey(tableDeletedName, []byte(name)))
-	t.set(makeKey(tableName, []byte(name)), workspace.Id)
-	t.saveWorkspace(workspace)
-	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
-}
-
-// expireDeletedWorkspace starts the purge, unless the workspace was undeleted or deleted again.
-func (t *transaction) expireDeletedWorkspace(workspaceID []byte) {
-	workspace := t.getWorkspace(workspaceID)
-	if workspace.GetStatus() != statusDeleted || workspace.DeletedClock > t.getRetentionStart() {
-		return
-	}
-	if key := makeKey(tableDeletedName, []byte(workspace.Name)); bytes.Equal(t.get(key), workspaceID) {
-		t.delete(key)
-	}
-	t.startPurge(workspace)
-}
-
-func (t *transaction) startPurge(workspace *pb.WorkspaceRecord) {
-	workspace.Status = statusPurging
-	t.startTimer(timerPurge, t.global.Clock, workspace.Id, nil)
-	t.saveWorkspace(workspace)
-}
-
-// purgeWorkspace releases the workspace's packs within budget, and then deletes its stages and records.
-func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
-	workspace := t.getWorkspace(workspaceID)
-	if workspace.GetStatus() != statusPurging {
-		return
-	}
-	for packID := range t.scan(makeKey(tablePackReference, workspaceID), nil) {
-		if !budget.spend(1) {
-			t.startTimer(timerPurge, t.global.Clock, workspaceID, nil)
-			return
-		}
-		t.releasePack(workspaceID, packID)
-	}
-	for _, reference := range workspace.Stages {
-		t.abortStage(t.getStage(reference.Id))
-	}
-	for _, table := range workspaceTables {
-		t.deletePrefix(makeKey(table, workspaceID))
-	}
-	budget.spend(len(workspaceTables))
-	t.delete(makeKey(tableWorkspace, workspaceID))
 }

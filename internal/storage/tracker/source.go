@@ -2,27 +2,21 @@ package tracker
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// manifestFanOut is the degree of the tree that spreads a manifest. A manifest is checked
-// whole before it is relayed, so a chain would add its transfer time at every hop.
-const manifestFanOut = 4
-
-// A peer compresses what it sends, and storage has the frames compressed already, so storage
-// is the faster source for as long as its links are idle. See journal/peer-sharing.md.
+// A transfer stripes over up to maxSourceCount holders. Relays, which are transfers of a lower rank, fill the
+// remaining positions, and it has at least minRelayCount of them. From burstRelayCount on it has only relays.
 const (
-	// spareBytesPerSecond and spareBurstBytes are the token bucket that a tracker charges for all transfers
-	// that it sends to storage. The rate is 5% of one 10 Gbit/s link.
-	spareBytesPerSecond = 64 << 20
-	spareBurstBytes     = 4 << 30
-	// minSpareBytes is the size below which a peer is as fast as storage.
-	minSpareBytes = 32 << 20
+	maxSourceCount  = 5
+	minRelayCount   = 2
+	burstRelayCount = 8
 )
 
 // candidate is an executor that a transfer could read from.
@@ -32,14 +26,15 @@ type candidate struct {
 	rank       uint64
 	distance   uint64
 	childCount int
+	// isComplete and isDownloading describe the executor's own copy.
+	isComplete, isDownloading bool
 }
 
 func (c candidate) toProto() *pb.PeerSource {
 	return &pb.PeerSource{Name: c.Name, Address: c.address, IsHolder: c.rank == 0}
 }
 
-// findSource picks the executor in the caller's zone that serves the fewest transfers.
-// Simultaneous transfers thus form a chain, in which every link sends each byte once.
+// findSource names sources in the caller's zone. Only the first of simultaneous transfers has none, so storage sends one copy.
 func (t *Tracker) findSource(subject identity.Subject, request *pb.FindSourceRequest, now time.Time) (*pb.FindSourceResponse, error) {
 	workspaceID, err := parseWorkspaceID(request.GetTransfer().GetWorkspaceId())
 	if err != nil {
@@ -51,10 +46,7 @@ func (t *Tracker) findSource(subject identity.Subject, request *pb.FindSourceReq
 	if failed := t.executors[request.GetFailed()]; failed != nil {
 		failed.failed = true
 	}
-	own := transfer{
-		generation: request.GetTransfer().GetGeneration(), rank: request.GetTransfer().GetRank(),
-		degraded: request.GetTransfer().GetDegraded(), sequence: request.GetCaller().GetSequence(),
-	}
+	own := transfer{generation: request.GetTransfer().GetGeneration(), rank: request.GetTransfer().GetRank(), sequence: request.GetCaller().GetSequence()}
 	if own.rank == 0 {
 		// The clock keeps ranks roughly in order across trackers. Correctness needs only that a transfer keeps its rank.
 		t.lastRank = max(t.lastRank+1, uint64(now.UnixNano()))
@@ -62,30 +54,41 @@ func (t *Tracker) findSource(subject identity.Subject, request *pb.FindSourceReq
 	}
 
 	response := &pb.FindSourceResponse{Rank: own.rank}
-	candidates := t.listCandidates(caller, workspaceID, own, request, now)
-	if len(candidates) == 0 || t.prefersStorage(request, candidates, now) {
-		t.spareBytes.AllowN(now, int(min(max(request.GetExpectedBytes(), 0), int64(t.spareBytes.TokensAt(now)))))
-	} else {
+	if request.GetNeedsReadHints() {
+		response.ReadHints = t.hints.listHints(workspaceID)
+	}
+	if candidates := t.listCandidates(caller, workspaceID, own, request, now); len(candidates) > 0 {
+		response.Sources = selectSources(candidates)
 		best := slices.MinFunc(candidates, func(a, b candidate) int {
 			return cmp.Or(cmp.Compare(a.childCount, b.childCount), cmp.Compare(a.distance, b.distance), cmp.Compare(a.rank, b.rank))
 		})
-		own.source, response.Source, response.ManifestSource = best.Name, best.toProto(), best.toProto()
-		if best.rank != 0 {
-			downloading := slices.DeleteFunc(candidates, func(c candidate) bool { return c.rank == 0 })
-			slices.SortFunc(downloading, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
-			response.ManifestSource = downloading[(len(downloading)-1)/manifestFanOut].toProto()
-		}
+		own.source, response.Source = best.Name, best.toProto()
 	}
 	caller.transfers[workspaceID] = own
 	t.updateIndex(caller, workspaceID)
 	return response, nil
 }
 
-// prefersStorage reports whether a transfer is large, alone in its zone, and within the spare bandwidth of storage.
-func (t *Tracker) prefersStorage(request *pb.FindSourceRequest, candidates []candidate, now time.Time) bool {
-	byteCount := request.GetExpectedBytes()
-	isAlone := !slices.ContainsFunc(candidates, func(c candidate) bool { return c.rank != 0 })
-	return !request.GetPrefersPeers() && isAlone && byteCount >= minSpareBytes && float64(byteCount) <= t.spareBytes.TokensAt(now)
+// selectSources spreads transfers over the holders at random, and gives each the relays that started just before it.
+func selectSources(candidates []candidate) (sources []*pb.PeerSource) {
+	var holders, relays []candidate
+	for _, c := range candidates {
+		if c.rank != 0 {
+			relays = append(relays, c)
+		} else if c.isComplete || !c.isDownloading {
+			holders = append(holders, c)
+		}
+	}
+	if len(relays) >= burstRelayCount {
+		holders = nil
+	}
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	slices.SortFunc(relays, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
+	holders = holders[:min(len(holders), maxSourceCount)]
+	for _, c := range slices.Concat(holders, relays[:min(len(relays), max(minRelayCount, maxSourceCount-len(holders)))]) {
+		sources = append(sources, c.toProto())
+	}
+	return sources
 }
 
 func (t *Tracker) listCandidates(caller *executor, workspaceID id.Workspace, own transfer, request *pb.FindSourceRequest, now time.Time) []candidate {
@@ -96,10 +99,9 @@ func (t *Tracker) listCandidates(caller *executor, workspaceID id.Workspace, own
 			continue
 		}
 		generation, rank := e.holdings[workspaceID].generation, uint64(0)
-		if running, found := e.getTransfer(workspaceID, now); found {
-			if childCounts[running.source]++; running.degraded {
-				continue
-			}
+		running, isDownloading := e.getTransfer(workspaceID, now)
+		if isDownloading {
+			childCounts[running.source]++
 			if running.rank < own.rank {
 				generation, rank = running.generation, running.rank
 			}
@@ -108,7 +110,10 @@ func (t *Tracker) listCandidates(caller *executor, workspaceID id.Workspace, own
 		cached := request.GetCachedGeneration()
 		useless := generation == 0 || generation <= cached && cached < own.generation
 		if !useless && e.address != "" && !slices.Contains(request.GetExcluded(), e.Name) {
-			candidates = append(candidates, candidate{executor: e, rank: rank, distance: max(generation, own.generation) - min(generation, own.generation)})
+			candidates = append(candidates, candidate{
+				executor: e, rank: rank, distance: max(generation, own.generation) - min(generation, own.generation),
+				isComplete: e.holdings[workspaceID].complete, isDownloading: isDownloading,
+			})
 		}
 	}
 	for i := range candidates {

@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/transport"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -41,7 +40,7 @@ type Tracker struct {
 	byWorkspace map[id.Workspace]map[*executor]struct{}
 	lastRank    uint64
 	sweepTime   time.Time
-	spareBytes  *rate.Limiter
+	hints       hintStore
 }
 
 type executor struct {
@@ -53,6 +52,7 @@ type executor struct {
 	failed bool
 	// synchronized is set once the session has sent all of its holdings.
 	synchronized bool
+	isDraining   bool
 	holdings     map[id.Workspace]holding
 	transfers    map[id.Workspace]transfer
 }
@@ -65,7 +65,6 @@ type holding struct {
 type transfer struct {
 	generation, rank uint64
 	source           string
-	degraded         bool
 	// sequence is that of the request that last set it.
 	sequence uint64
 }
@@ -74,13 +73,14 @@ type transfer struct {
 func New() *Tracker {
 	return &Tracker{
 		executors: make(map[string]*executor), byWorkspace: make(map[id.Workspace]map[*executor]struct{}),
-		spareBytes: rate.NewLimiter(spareBytesPerSecond, spareBurstBytes),
+		hints: newHintStore(),
 	}
 }
 
 // Handler returns the path and the handler of the service, which only executors may call.
 func (t *Tracker) Handler() (string, http.Handler) {
-	path, handler := pbconnect.NewTrackerServiceHandler(service{t}, apierror.WithInterceptor(), connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompressMinBytes(maxRequestBytes))
+	path, handler := pbconnect.NewTrackerServiceHandler(service{t}, apierror.WithInterceptor(),
+		transport.WithRequestChecks(), connect.WithReadMaxBytes(maxRequestBytes))
 	return path, transport.RequireRole(identity.Executor, handler)
 }
 
@@ -177,7 +177,7 @@ func (t *Tracker) announce(subject identity.Subject, request *pb.AnnounceRequest
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	e := t.recordCaller(subject, request.GetCaller(), now)
-	if request.GetFull() {
+	if e.isDraining = request.GetIsDraining(); request.GetFull() {
 		t.clearHoldings(e)
 		e.synchronized = true
 	}
@@ -192,6 +192,14 @@ func (t *Tracker) announce(subject identity.Subject, request *pb.AnnounceRequest
 		t.updateIndex(e, workspaceID)
 	}
 
+	for _, message := range request.GetReadHints() {
+		workspaceID, err := parseWorkspaceID(message.GetWorkspaceId())
+		if err != nil {
+			return nil, err
+		}
+		t.hints.addHints(workspaceID, message.GetKeys())
+	}
+
 	sequence, ended := request.GetCaller().GetSequence(), maps.Clone(e.transfers)
 	for _, message := range request.GetTransfers() {
 		workspaceID, err := parseWorkspaceID(message.GetWorkspaceId())
@@ -201,7 +209,7 @@ func (t *Tracker) announce(subject identity.Subject, request *pb.AnnounceRequest
 		// Without a rank, the caller has not received the answer to FindSource yet.
 		if delete(ended, workspaceID); message.GetRank() != 0 && sequence >= e.transfers[workspaceID].sequence {
 			e.transfers[workspaceID] = transfer{
-				generation: message.GetGeneration(), rank: message.GetRank(), source: message.GetSource(), degraded: message.GetDegraded(), sequence: sequence,
+				generation: message.GetGeneration(), rank: message.GetRank(), source: message.GetSource(), sequence: sequence,
 			}
 			t.updateIndex(e, workspaceID)
 		}
@@ -238,7 +246,7 @@ func (t *Tracker) listHolders(request *pb.ListHoldersRequest, now time.Time) (*p
 		if !holds {
 			held.generation = running.generation
 		}
-		if e.isAlive(now) && (holds || downloads) {
+		if e.isAlive(now) && !e.isDraining && (holds || downloads) {
 			response.Holders = append(response.Holders, &pb.Holder{Name: e.Name, Zone: e.Zone, Generation: held.generation, Complete: held.complete})
 		}
 	}

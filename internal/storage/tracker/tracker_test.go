@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/identity"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -75,7 +75,6 @@ func TestColdZonesFormOneChainEach(t *testing.T) {
 				continue
 			}
 			require.Equal(t, fmt.Sprintf("%c%d", zone, index-1), response.GetSource().GetName())
-			require.Equal(t, fmt.Sprintf("%c%d", zone, (index-1)/manifestFanOut), response.GetManifestSource().GetName())
 		}
 	}
 }
@@ -134,33 +133,46 @@ func TestStateIsSoft(t *testing.T) {
 	require.Empty(t, f.tracker.byWorkspace)
 }
 
-func TestStorageServesLoneTransfersWithinItsSpareBandwidth(t *testing.T) {
-	f := newFixture(t)
-	f.hold("a-holder", 7)
-	usesStorage := func(name string, request *pb.FindSourceRequest) bool {
-		return f.findSource(name, 7, 0, request).GetSource() == nil
+func listSourceNames(response *pb.FindSourceResponse) (names []string) {
+	for _, source := range response.GetSources() {
+		names = append(names, source.GetName())
 	}
-	finish := func(name string) { f.announce(name, &pb.AnnounceRequest{}) }
-	require.False(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: minSpareBytes - 1}), "a small transfer")
-	require.False(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: 1 << 30, PrefersPeers: true}))
-	require.True(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: 1 << 30}))
-	require.False(t, usesStorage("a2", &pb.FindSourceRequest{ExpectedBytes: 1 << 30}), "a second transfer in the zone")
-	finish("a1")
-	finish("a2")
-	require.True(t, usesStorage("b1", &pb.FindSourceRequest{ExpectedBytes: 2 * spareBurstBytes}), "a zone without a holder")
-	require.False(t, usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: minSpareBytes}), "that transfer took the spare bandwidth")
+	return names
+}
 
-	// One of five trackers at 25 GB/s.
-	const transferBytes, transferCount = 500e6, 1000
-	storageCount := 0
-	for range transferCount {
-		f.now = f.now.Add(100 * time.Millisecond)
-		f.hold("a-holder", 7)
-		if usesStorage("a1", &pb.FindSourceRequest{ExpectedBytes: transferBytes}) {
-			storageCount++
-		}
+func TestTransfersStripeOverHoldersAndEarlierTransfers(t *testing.T) {
+	f := newFixture(t)
+	f.hold("a-first", 7)
+	f.hold("a-second", 7)
+	f.hold("b-other", 7)
+	first := f.start("a0", 7)
+	require.ElementsMatch(t, []string{"a-first", "a-second"}, listSourceNames(first))
+	for index := 1; index < 5; index++ {
+		f.start(fmt.Sprint("a", index), 7)
 	}
-	require.InDelta(t, 0.013, float64(storageCount)/transferCount, 0.002)
+	require.ElementsMatch(t, []string{"a-first", "a-second", "a4", "a3", "a2"}, listSourceNames(f.start("a5", 7)))
+	f.start("a6", 7)
+	f.start("a7", 7)
+	require.ElementsMatch(t, []string{"a7", "a6", "a5", "a4", "a3"}, listSourceNames(f.start("a8", 7)))
+	require.ElementsMatch(t, []string{"a-first", "a-second"}, listSourceNames(f.findSource("a0", 7, first.GetRank(), &pb.FindSourceRequest{})))
+}
+
+func TestReadHintsAreBoundedAndListRepeatedChunksFirst(t *testing.T) {
+	f := newFixture(t)
+	report := func(keys ...uint64) *pb.ReadHints {
+		f.announce("a1", &pb.AnnounceRequest{ReadHints: []*pb.ReadHints{{WorkspaceId: workspaceID, Keys: keys}}})
+		return f.findSource("b1", 1, 0, &pb.FindSourceRequest{NeedsReadHints: true}).GetReadHints()
+	}
+	report(1, 2, 3)
+	hints := report(3, 4)
+	require.Equal(t, []uint64{3, 1, 2, 4}, hints.GetKeys())
+	require.EqualValues(t, 1, hints.GetRepeatedCount())
+	for key := range uint64(2 * maxHintCount) {
+		f.tracker.hints.addHints(id.Workspace(workspaceID), []uint64{100 + key})
+	}
+	hints = report()
+	require.Len(t, hints.GetKeys(), 1+maxHintCount)
+	require.EqualValues(t, 3, hints.GetKeys()[0])
 }
 
 func TestHolderThatMissedAnAnnouncementIsNoSource(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -34,9 +34,14 @@ type workspaceSnapshot struct {
 // readSnapshot checks every retained generation and its inline chunks. If subset is not nil, it ignores other chunks.
 func readSnapshot(ctx context.Context, view *state.View, workspaceID id.Workspace, subset chunkUses) (*workspaceSnapshot, error) {
 	snapshot := &workspaceSnapshot{packedChunks: chunkUses{}}
-	var tree manifest.Tree
+	global, err := view.GetGlobal()
+	if err != nil {
+		return nil, err
+	}
+	key := manifest.ParseDigestKey(global.GetDigestKey())
+	tree := manifest.Tree{}.WithKey(key)
 	var previous uint64
-	err := view.VisitGenerations(workspaceID, func(info *pb.GenerationInfo) error {
+	err = view.VisitGenerations(workspaceID, func(info *pb.GenerationInfo) error {
 		before := tree
 		request := &pb.ReadManifestRequest{WorkspaceId: workspaceID.Bytes(), FromGeneration: previous, ToGeneration: info.GetGeneration()}
 		err := view.ReadManifest(request, func(page *pb.ManifestPage) error {
@@ -53,7 +58,7 @@ func readSnapshot(ctx context.Context, view *state.View, workspaceID id.Workspac
 			return ctx.Err()
 		})
 		if previous = info.GetGeneration(); err == nil {
-			snapshot.reportGeneration(info, cmp.Or(tree.ValidateSince(before), compareTotals(tree, info)))
+			snapshot.reportGeneration(info, cmp.Or(tree.ValidateSince(before), compareTotals(tree, info), compareKeyedDigest(tree, key, info)))
 		}
 		return err
 	})
@@ -82,12 +87,22 @@ func (s *workspaceSnapshot) reportGeneration(info *pb.GenerationInfo, err error)
 }
 
 func compareTotals(tree manifest.Tree, info *pb.GenerationInfo) error {
-	digest := tree.Digest()
+	digest := tree.PlainDigest()
 	if bytes.Equal(digest[:], info.GetDigest()) && int64(tree.Len()) == info.GetEntryCount() && tree.TotalBytes() == info.GetTotalBytes() {
 		return nil
 	}
 	return fmt.Errorf("the manifest has digest %s, %d entries and %d bytes, expected %x, %d and %d",
 		digest, tree.Len(), tree.TotalBytes(), info.GetDigest(), info.GetEntryCount(), info.GetTotalBytes())
+}
+
+func compareKeyedDigest(tree manifest.Tree, key *manifest.DigestKey, info *pb.GenerationInfo) error {
+	if len(info.GetKeyedDigest()) == 0 {
+		return nil
+	}
+	if digest := tree.ComputeKeyedDigest(key); !bytes.Equal(digest[:], info.GetKeyedDigest()) {
+		return fmt.Errorf("the manifest has keyed digest %s, expected %x", digest, info.GetKeyedDigest())
+	}
+	return nil
 }
 
 // checkInlineChunks verifies the inline chunks among packedChunks, and removes them from it.

@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
+	"github.com/quillfern/snapws/internal/platform/retry"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -77,14 +77,14 @@ func (r *verification) checkPack(ctx context.Context, record *pb.Pack) (packResu
 // inspectPack has each holder check its shard, then reads the pack and verifies every chunk.
 func (r *verification) inspectPack(ctx context.Context, record *pb.Pack) packResult {
 	result := packResult{problems: r.checkShards(ctx, record)}
-	index, err := backoff.Retry(ctx, func() (*pack.Index, error) {
+	policy := retry.Policy{InitialDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond, MaxAttemptCount: readAttemptCount}
+	if err := policy.RunAttempts(ctx, func() error {
 		layout, data, err := r.client.ReadPack(ctx, record)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			result.index, err = pack.ParseIndex(layout, slices.Clone(data[layout.FrameBytes:]))
 		}
-		return pack.ParseIndex(layout, slices.Clone(data[layout.FrameBytes:]))
-	}, backoff.WithMaxTries(readAttemptCount), backoff.WithBackOff(backoff.NewConstantBackOff(100*time.Millisecond)))
-	if result.index = index; err != nil {
+		return err
+	}); err != nil {
 		result.problems = append(result.problems, err.Error())
 	}
 	return result

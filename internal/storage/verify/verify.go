@@ -6,6 +6,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -14,8 +15,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
@@ -97,14 +98,21 @@ func (v *Verifier) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.V
 
 func (v *Verifier) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo, err error) {
 	err = v.replica.ReadState(func(view *state.View) error {
+		addWorkspaces := func(page ...*pb.WorkspaceInfo) error {
+			holders, err := view.ListCheckpointHolders(page)
+			workspaces = append(append(workspaces, holders...), page...)
+			return err
+		}
 		if name != "" {
 			workspace, err := view.GetWorkspace(&pb.GetWorkspaceRequest{Workspace: name})
-			workspaces = append(workspaces, workspace)
-			return err
+			if err != nil {
+				return err
+			}
+			return addWorkspaces(workspace)
 		}
 		for after := ""; ; after = workspaces[len(workspaces)-1].GetName() {
 			page, err := view.ListWorkspaces(&pb.ListWorkspacesRequest{After: after})
-			if workspaces = append(workspaces, page.GetWorkspaces()...); err != nil || !page.GetMore() {
+			if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil || !page.GetMore() {
 				return err
 			}
 		}

@@ -35,6 +35,9 @@ const (
 const (
 	// ExecutorServiceCreateProcedure is the fully-qualified name of the ExecutorService's Create RPC.
 	ExecutorServiceCreateProcedure = "/snapws.v1.ExecutorService/Create"
+	// ExecutorServiceCompareSourceProcedure is the fully-qualified name of the ExecutorService's
+	// CompareSource RPC.
+	ExecutorServiceCompareSourceProcedure = "/snapws.v1.ExecutorService/CompareSource"
 	// ExecutorServiceMountProcedure is the fully-qualified name of the ExecutorService's Mount RPC.
 	ExecutorServiceMountProcedure = "/snapws.v1.ExecutorService/Mount"
 	// ExecutorServiceGetStatusProcedure is the fully-qualified name of the ExecutorService's GetStatus
@@ -42,13 +45,42 @@ const (
 	ExecutorServiceGetStatusProcedure = "/snapws.v1.ExecutorService/GetStatus"
 	// ExecutorServiceCommitProcedure is the fully-qualified name of the ExecutorService's Commit RPC.
 	ExecutorServiceCommitProcedure = "/snapws.v1.ExecutorService/Commit"
+	// ExecutorServiceCommitPathsProcedure is the fully-qualified name of the ExecutorService's
+	// CommitPaths RPC.
+	ExecutorServiceCommitPathsProcedure = "/snapws.v1.ExecutorService/CommitPaths"
+	// ExecutorServiceAcknowledgeForkProcedure is the fully-qualified name of the ExecutorService's
+	// AcknowledgeFork RPC.
+	ExecutorServiceAcknowledgeForkProcedure = "/snapws.v1.ExecutorService/AcknowledgeFork"
+	// ExecutorServiceLookupCommitProcedure is the fully-qualified name of the ExecutorService's
+	// LookupCommit RPC.
+	ExecutorServiceLookupCommitProcedure = "/snapws.v1.ExecutorService/LookupCommit"
 	// ExecutorServiceRebaseProcedure is the fully-qualified name of the ExecutorService's Rebase RPC.
 	ExecutorServiceRebaseProcedure = "/snapws.v1.ExecutorService/Rebase"
 	// ExecutorServiceUnmountProcedure is the fully-qualified name of the ExecutorService's Unmount RPC.
 	ExecutorServiceUnmountProcedure = "/snapws.v1.ExecutorService/Unmount"
+	// ExecutorServiceCancelMountProcedure is the fully-qualified name of the ExecutorService's
+	// CancelMount RPC.
+	ExecutorServiceCancelMountProcedure = "/snapws.v1.ExecutorService/CancelMount"
+	// ExecutorServiceRenewProcedure is the fully-qualified name of the ExecutorService's Renew RPC.
+	ExecutorServiceRenewProcedure = "/snapws.v1.ExecutorService/Renew"
+	// ExecutorServiceCheckpointProcedure is the fully-qualified name of the ExecutorService's
+	// Checkpoint RPC.
+	ExecutorServiceCheckpointProcedure = "/snapws.v1.ExecutorService/Checkpoint"
+	// ExecutorServiceCheckpointMountsProcedure is the fully-qualified name of the ExecutorService's
+	// CheckpointMounts RPC.
+	ExecutorServiceCheckpointMountsProcedure = "/snapws.v1.ExecutorService/CheckpointMounts"
+	// ExecutorServiceListCheckpointsProcedure is the fully-qualified name of the ExecutorService's
+	// ListCheckpoints RPC.
+	ExecutorServiceListCheckpointsProcedure = "/snapws.v1.ExecutorService/ListCheckpoints"
+	// ExecutorServiceDeleteCheckpointProcedure is the fully-qualified name of the ExecutorService's
+	// DeleteCheckpoint RPC.
+	ExecutorServiceDeleteCheckpointProcedure = "/snapws.v1.ExecutorService/DeleteCheckpoint"
 	// ExecutorServiceListMountsProcedure is the fully-qualified name of the ExecutorService's
 	// ListMounts RPC.
 	ExecutorServiceListMountsProcedure = "/snapws.v1.ExecutorService/ListMounts"
+	// ExecutorServiceListProtectedPathsProcedure is the fully-qualified name of the ExecutorService's
+	// ListProtectedPaths RPC.
+	ExecutorServiceListProtectedPathsProcedure = "/snapws.v1.ExecutorService/ListProtectedPaths"
 	// ExecutorServiceSetDrainingProcedure is the fully-qualified name of the ExecutorService's
 	// SetDraining RPC.
 	ExecutorServiceSetDrainingProcedure = "/snapws.v1.ExecutorService/SetDraining"
@@ -65,6 +97,22 @@ const (
 	ExecutorServiceReadLogProcedure = "/snapws.v1.ExecutorService/ReadLog"
 	// ExecutorServiceDiffProcedure is the fully-qualified name of the ExecutorService's Diff RPC.
 	ExecutorServiceDiffProcedure = "/snapws.v1.ExecutorService/Diff"
+	// ExecutorServiceWatchProcedure is the fully-qualified name of the ExecutorService's Watch RPC.
+	ExecutorServiceWatchProcedure = "/snapws.v1.ExecutorService/Watch"
+	// ExecutorServiceReadPatchProcedure is the fully-qualified name of the ExecutorService's ReadPatch
+	// RPC.
+	ExecutorServiceReadPatchProcedure = "/snapws.v1.ExecutorService/ReadPatch"
+	// ExecutorServiceListFilesProcedure is the fully-qualified name of the ExecutorService's ListFiles
+	// RPC.
+	ExecutorServiceListFilesProcedure = "/snapws.v1.ExecutorService/ListFiles"
+	// ExecutorServiceReadFileProcedure is the fully-qualified name of the ExecutorService's ReadFile
+	// RPC.
+	ExecutorServiceReadFileProcedure = "/snapws.v1.ExecutorService/ReadFile"
+	// ExecutorServicePutProcedure is the fully-qualified name of the ExecutorService's Put RPC.
+	ExecutorServicePutProcedure = "/snapws.v1.ExecutorService/Put"
+	// ExecutorServiceCreateFromTarProcedure is the fully-qualified name of the ExecutorService's
+	// CreateFromTar RPC.
+	ExecutorServiceCreateFromTarProcedure = "/snapws.v1.ExecutorService/CreateFromTar"
 	// ExecutorServiceForkProcedure is the fully-qualified name of the ExecutorService's Fork RPC.
 	ExecutorServiceForkProcedure = "/snapws.v1.ExecutorService/Fork"
 	// ExecutorServiceRestoreProcedure is the fully-qualified name of the ExecutorService's Restore RPC.
@@ -76,6 +124,11 @@ const (
 	// ExecutorServiceUndeleteProcedure is the fully-qualified name of the ExecutorService's Undelete
 	// RPC.
 	ExecutorServiceUndeleteProcedure = "/snapws.v1.ExecutorService/Undelete"
+	// ExecutorServicePurgeProcedure is the fully-qualified name of the ExecutorService's Purge RPC.
+	ExecutorServicePurgeProcedure = "/snapws.v1.ExecutorService/Purge"
+	// ExecutorServiceListUsageProcedure is the fully-qualified name of the ExecutorService's ListUsage
+	// RPC.
+	ExecutorServiceListUsageProcedure = "/snapws.v1.ExecutorService/ListUsage"
 	// ExecutorServiceConfigureProcedure is the fully-qualified name of the ExecutorService's Configure
 	// RPC.
 	ExecutorServiceConfigureProcedure = "/snapws.v1.ExecutorService/Configure"
@@ -104,12 +157,30 @@ const (
 // ExecutorServiceClient is a client for the snapws.v1.ExecutorService service.
 type ExecutorServiceClient interface {
 	Create(context.Context, *pb.CreateRequest) (*pb.CreateResponse, error)
+	// Compares a directory with a workspace, apart from modification times.
+	CompareSource(context.Context, *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error)
 	Mount(context.Context, *pb.MountRequest) (*pb.MountInfo, error)
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
+	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
+	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
+	// Confirms that the caller has a CommitResponse with needs_acknowledgement. Until then, every Commit of the mount returns that response.
+	AcknowledgeFork(context.Context, *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error)
+	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
+	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
 	Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error)
+	// For a caller that gave up on Mount. It removes the mount that this call made or will make, and fails as Unmount does if that stays.
+	CancelMount(context.Context, *pb.CancelMountRequest) (*pb.UnmountResponse, error)
+	Renew(context.Context, *pb.RenewRequest) (*pb.MountInfo, error)
+	Checkpoint(context.Context, *pb.CheckpointRequest) (*pb.CheckpointResponse, error)
+	// Checkpoint for each mount with changes, of all users. It needs the permission of SetDraining.
+	CheckpointMounts(context.Context, *pb.CheckpointMountsRequest) (*pb.CheckpointMountsResponse, error)
+	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
+	DeleteCheckpoint(context.Context, *pb.DeleteCheckpointRequest) (*pb.CheckpointInfo, error)
 	ListMounts(context.Context, *pb.ListMountsRequest) (*pb.ListMountsResponse, error)
+	// Lists what a sandbox must hide from a run, beside this socket.
+	ListProtectedPaths(context.Context, *pb.ListProtectedPathsRequest) (*pb.ListProtectedPathsResponse, error)
 	// While draining, the executor refuses new mounts and is not ready. A restart ends that.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 	// Waits in the workspace's queue for the paths, sends one message, and then holds
@@ -120,11 +191,22 @@ type ExecutorServiceClient interface {
 	ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error)
 	ReadLog(context.Context, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 	Diff(context.Context, *pb.DiffRequest) (*pb.DiffResponse, error)
+	// Sends each later generation, once and in order. It ends only with an error.
+	Watch(context.Context, *pb.WatchRequest) (*connect.ServerStreamForClient[pb.GenerationChanges], error)
+	// Sends the difference in Git's unified format.
+	ReadPatch(context.Context, *pb.DiffRequest) (*connect.ServerStreamForClient[pb.ReadPatchResponse], error)
+	ListFiles(context.Context, *pb.ListFilesRequest) (*connect.ServerStreamForClient[pb.ListFilesResponse], error)
+	ReadFile(context.Context, *pb.ReadFileRequest) (*connect.ServerStreamForClient[pb.ReadFileResponse], error)
+	Put(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CommitResponse], error)
+	CreateFromTar(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CreateResponse], error)
 	Fork(context.Context, *pb.ForkRequest) (*pb.CreateResponse, error)
 	Restore(context.Context, *pb.RestoreRequest) (*pb.GenerationResponse, error)
 	Tag(context.Context, *pb.TagRequest) (*pb.GenerationResponse, error)
 	Delete(context.Context, *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error)
-	Undelete(context.Context, *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error)
+	Undelete(context.Context, *pb.UndeleteRequest) (*pb.WorkspaceInfo, error)
+	// Drops generations or a workspace now. A repeat reports who may still hold their content.
+	Purge(context.Context, *pb.PurgeRequest) (*pb.PurgeResponse, error)
+	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
 	Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error)
 	Export(context.Context, *pb.ExportRequest) (*connect.ServerStreamForClient[pb.ExportResponse], error)
 	Prefetch(context.Context, *pb.WorkspaceRequest) (*pb.GenerationResponse, error)
@@ -153,6 +235,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("Create")),
 			connect.WithClientOptions(opts...),
 		),
+		compareSource: connect.NewClient[pb.CompareSourceRequest, pb.CompareSourceResponse](
+			httpClient,
+			baseURL+ExecutorServiceCompareSourceProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CompareSource")),
+			connect.WithClientOptions(opts...),
+		),
 		mount: connect.NewClient[pb.MountRequest, pb.MountInfo](
 			httpClient,
 			baseURL+ExecutorServiceMountProcedure,
@@ -171,6 +259,24 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("Commit")),
 			connect.WithClientOptions(opts...),
 		),
+		commitPaths: connect.NewClient[pb.CommitRequest, pb.CommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceCommitPathsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CommitPaths")),
+			connect.WithClientOptions(opts...),
+		),
+		acknowledgeFork: connect.NewClient[pb.AcknowledgeForkRequest, pb.AcknowledgeForkResponse](
+			httpClient,
+			baseURL+ExecutorServiceAcknowledgeForkProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("AcknowledgeFork")),
+			connect.WithClientOptions(opts...),
+		),
+		lookupCommit: connect.NewClient[pb.LookupCommitRequest, pb.LookupCommitResponse](
+			httpClient,
+			baseURL+ExecutorServiceLookupCommitProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("LookupCommit")),
+			connect.WithClientOptions(opts...),
+		),
 		rebase: connect.NewClient[pb.RebaseRequest, pb.RebaseResponse](
 			httpClient,
 			baseURL+ExecutorServiceRebaseProcedure,
@@ -183,10 +289,52 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("Unmount")),
 			connect.WithClientOptions(opts...),
 		),
+		cancelMount: connect.NewClient[pb.CancelMountRequest, pb.UnmountResponse](
+			httpClient,
+			baseURL+ExecutorServiceCancelMountProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CancelMount")),
+			connect.WithClientOptions(opts...),
+		),
+		renew: connect.NewClient[pb.RenewRequest, pb.MountInfo](
+			httpClient,
+			baseURL+ExecutorServiceRenewProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Renew")),
+			connect.WithClientOptions(opts...),
+		),
+		checkpoint: connect.NewClient[pb.CheckpointRequest, pb.CheckpointResponse](
+			httpClient,
+			baseURL+ExecutorServiceCheckpointProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Checkpoint")),
+			connect.WithClientOptions(opts...),
+		),
+		checkpointMounts: connect.NewClient[pb.CheckpointMountsRequest, pb.CheckpointMountsResponse](
+			httpClient,
+			baseURL+ExecutorServiceCheckpointMountsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CheckpointMounts")),
+			connect.WithClientOptions(opts...),
+		),
+		listCheckpoints: connect.NewClient[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse](
+			httpClient,
+			baseURL+ExecutorServiceListCheckpointsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListCheckpoints")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteCheckpoint: connect.NewClient[pb.DeleteCheckpointRequest, pb.CheckpointInfo](
+			httpClient,
+			baseURL+ExecutorServiceDeleteCheckpointProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("DeleteCheckpoint")),
+			connect.WithClientOptions(opts...),
+		),
 		listMounts: connect.NewClient[pb.ListMountsRequest, pb.ListMountsResponse](
 			httpClient,
 			baseURL+ExecutorServiceListMountsProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("ListMounts")),
+			connect.WithClientOptions(opts...),
+		),
+		listProtectedPaths: connect.NewClient[pb.ListProtectedPathsRequest, pb.ListProtectedPathsResponse](
+			httpClient,
+			baseURL+ExecutorServiceListProtectedPathsProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListProtectedPaths")),
 			connect.WithClientOptions(opts...),
 		),
 		setDraining: connect.NewClient[pb.SetDrainingRequest, pb.SetDrainingResponse](
@@ -225,6 +373,42 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("Diff")),
 			connect.WithClientOptions(opts...),
 		),
+		watch: connect.NewClient[pb.WatchRequest, pb.GenerationChanges](
+			httpClient,
+			baseURL+ExecutorServiceWatchProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Watch")),
+			connect.WithClientOptions(opts...),
+		),
+		readPatch: connect.NewClient[pb.DiffRequest, pb.ReadPatchResponse](
+			httpClient,
+			baseURL+ExecutorServiceReadPatchProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ReadPatch")),
+			connect.WithClientOptions(opts...),
+		),
+		listFiles: connect.NewClient[pb.ListFilesRequest, pb.ListFilesResponse](
+			httpClient,
+			baseURL+ExecutorServiceListFilesProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListFiles")),
+			connect.WithClientOptions(opts...),
+		),
+		readFile: connect.NewClient[pb.ReadFileRequest, pb.ReadFileResponse](
+			httpClient,
+			baseURL+ExecutorServiceReadFileProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ReadFile")),
+			connect.WithClientOptions(opts...),
+		),
+		put: connect.NewClient[pb.UploadRequest, pb.CommitResponse](
+			httpClient,
+			baseURL+ExecutorServicePutProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Put")),
+			connect.WithClientOptions(opts...),
+		),
+		createFromTar: connect.NewClient[pb.UploadRequest, pb.CreateResponse](
+			httpClient,
+			baseURL+ExecutorServiceCreateFromTarProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("CreateFromTar")),
+			connect.WithClientOptions(opts...),
+		),
 		fork: connect.NewClient[pb.ForkRequest, pb.CreateResponse](
 			httpClient,
 			baseURL+ExecutorServiceForkProcedure,
@@ -249,10 +433,22 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("Delete")),
 			connect.WithClientOptions(opts...),
 		),
-		undelete: connect.NewClient[pb.WorkspaceRequest, pb.WorkspaceInfo](
+		undelete: connect.NewClient[pb.UndeleteRequest, pb.WorkspaceInfo](
 			httpClient,
 			baseURL+ExecutorServiceUndeleteProcedure,
 			connect.WithSchema(executorServiceMethods.ByName("Undelete")),
+			connect.WithClientOptions(opts...),
+		),
+		purge: connect.NewClient[pb.PurgeRequest, pb.PurgeResponse](
+			httpClient,
+			baseURL+ExecutorServicePurgeProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("Purge")),
+			connect.WithClientOptions(opts...),
+		),
+		listUsage: connect.NewClient[pb.ListUsageRequest, pb.ListUsageResponse](
+			httpClient,
+			baseURL+ExecutorServiceListUsageProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("ListUsage")),
 			connect.WithClientOptions(opts...),
 		),
 		configure: connect.NewClient[pb.ConfigureRequest, pb.PathRules](
@@ -315,23 +511,42 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 // executorServiceClient implements ExecutorServiceClient.
 type executorServiceClient struct {
 	create             *connect.Client[pb.CreateRequest, pb.CreateResponse]
+	compareSource      *connect.Client[pb.CompareSourceRequest, pb.CompareSourceResponse]
 	mount              *connect.Client[pb.MountRequest, pb.MountInfo]
 	getStatus          *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
 	commit             *connect.Client[pb.CommitRequest, pb.CommitResponse]
+	commitPaths        *connect.Client[pb.CommitRequest, pb.CommitResponse]
+	acknowledgeFork    *connect.Client[pb.AcknowledgeForkRequest, pb.AcknowledgeForkResponse]
+	lookupCommit       *connect.Client[pb.LookupCommitRequest, pb.LookupCommitResponse]
 	rebase             *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
 	unmount            *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
+	cancelMount        *connect.Client[pb.CancelMountRequest, pb.UnmountResponse]
+	renew              *connect.Client[pb.RenewRequest, pb.MountInfo]
+	checkpoint         *connect.Client[pb.CheckpointRequest, pb.CheckpointResponse]
+	checkpointMounts   *connect.Client[pb.CheckpointMountsRequest, pb.CheckpointMountsResponse]
+	listCheckpoints    *connect.Client[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse]
+	deleteCheckpoint   *connect.Client[pb.DeleteCheckpointRequest, pb.CheckpointInfo]
 	listMounts         *connect.Client[pb.ListMountsRequest, pb.ListMountsResponse]
+	listProtectedPaths *connect.Client[pb.ListProtectedPathsRequest, pb.ListProtectedPathsResponse]
 	setDraining        *connect.Client[pb.SetDrainingRequest, pb.SetDrainingResponse]
 	holdReservation    *connect.Client[pb.HoldReservationRequest, pb.HoldReservationResponse]
 	getProgress        *connect.Client[pb.GetProgressRequest, pb.Progress]
 	listWorkspaces     *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
 	readLog            *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
 	diff               *connect.Client[pb.DiffRequest, pb.DiffResponse]
+	watch              *connect.Client[pb.WatchRequest, pb.GenerationChanges]
+	readPatch          *connect.Client[pb.DiffRequest, pb.ReadPatchResponse]
+	listFiles          *connect.Client[pb.ListFilesRequest, pb.ListFilesResponse]
+	readFile           *connect.Client[pb.ReadFileRequest, pb.ReadFileResponse]
+	put                *connect.Client[pb.UploadRequest, pb.CommitResponse]
+	createFromTar      *connect.Client[pb.UploadRequest, pb.CreateResponse]
 	fork               *connect.Client[pb.ForkRequest, pb.CreateResponse]
 	restore            *connect.Client[pb.RestoreRequest, pb.GenerationResponse]
 	tag                *connect.Client[pb.TagRequest, pb.GenerationResponse]
 	delete             *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
-	undelete           *connect.Client[pb.WorkspaceRequest, pb.WorkspaceInfo]
+	undelete           *connect.Client[pb.UndeleteRequest, pb.WorkspaceInfo]
+	purge              *connect.Client[pb.PurgeRequest, pb.PurgeResponse]
+	listUsage          *connect.Client[pb.ListUsageRequest, pb.ListUsageResponse]
 	configure          *connect.Client[pb.ConfigureRequest, pb.PathRules]
 	export             *connect.Client[pb.ExportRequest, pb.ExportResponse]
 	prefetch           *connect.Client[pb.WorkspaceRequest, pb.GenerationResponse]
@@ -346,6 +561,15 @@ type executorServiceClient struct {
 // Create calls snapws.v1.ExecutorService.Create.
 func (c *executorServiceClient) Create(ctx context.Context, req *pb.CreateRequest) (*pb.CreateResponse, error) {
 	response, err := c.create.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CompareSource calls snapws.v1.ExecutorService.CompareSource.
+func (c *executorServiceClient) CompareSource(ctx context.Context, req *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error) {
+	response, err := c.compareSource.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -379,6 +603,33 @@ func (c *executorServiceClient) Commit(ctx context.Context, req *pb.CommitReques
 	return nil, err
 }
 
+// CommitPaths calls snapws.v1.ExecutorService.CommitPaths.
+func (c *executorServiceClient) CommitPaths(ctx context.Context, req *pb.CommitRequest) (*pb.CommitResponse, error) {
+	response, err := c.commitPaths.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AcknowledgeFork calls snapws.v1.ExecutorService.AcknowledgeFork.
+func (c *executorServiceClient) AcknowledgeFork(ctx context.Context, req *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error) {
+	response, err := c.acknowledgeFork.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LookupCommit calls snapws.v1.ExecutorService.LookupCommit.
+func (c *executorServiceClient) LookupCommit(ctx context.Context, req *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
+	response, err := c.lookupCommit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Rebase calls snapws.v1.ExecutorService.Rebase.
 func (c *executorServiceClient) Rebase(ctx context.Context, req *pb.RebaseRequest) (*pb.RebaseResponse, error) {
 	response, err := c.rebase.CallUnary(ctx, connect.NewRequest(req))
@@ -397,9 +648,72 @@ func (c *executorServiceClient) Unmount(ctx context.Context, req *pb.UnmountRequ
 	return nil, err
 }
 
+// CancelMount calls snapws.v1.ExecutorService.CancelMount.
+func (c *executorServiceClient) CancelMount(ctx context.Context, req *pb.CancelMountRequest) (*pb.UnmountResponse, error) {
+	response, err := c.cancelMount.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Renew calls snapws.v1.ExecutorService.Renew.
+func (c *executorServiceClient) Renew(ctx context.Context, req *pb.RenewRequest) (*pb.MountInfo, error) {
+	response, err := c.renew.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Checkpoint calls snapws.v1.ExecutorService.Checkpoint.
+func (c *executorServiceClient) Checkpoint(ctx context.Context, req *pb.CheckpointRequest) (*pb.CheckpointResponse, error) {
+	response, err := c.checkpoint.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CheckpointMounts calls snapws.v1.ExecutorService.CheckpointMounts.
+func (c *executorServiceClient) CheckpointMounts(ctx context.Context, req *pb.CheckpointMountsRequest) (*pb.CheckpointMountsResponse, error) {
+	response, err := c.checkpointMounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListCheckpoints calls snapws.v1.ExecutorService.ListCheckpoints.
+func (c *executorServiceClient) ListCheckpoints(ctx context.Context, req *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error) {
+	response, err := c.listCheckpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteCheckpoint calls snapws.v1.ExecutorService.DeleteCheckpoint.
+func (c *executorServiceClient) DeleteCheckpoint(ctx context.Context, req *pb.DeleteCheckpointRequest) (*pb.CheckpointInfo, error) {
+	response, err := c.deleteCheckpoint.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListMounts calls snapws.v1.ExecutorService.ListMounts.
 func (c *executorServiceClient) ListMounts(ctx context.Context, req *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
 	response, err := c.listMounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListProtectedPaths calls snapws.v1.ExecutorService.ListProtectedPaths.
+func (c *executorServiceClient) ListProtectedPaths(ctx context.Context, req *pb.ListProtectedPathsRequest) (*pb.ListProtectedPathsResponse, error) {
+	response, err := c.listProtectedPaths.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -456,6 +770,36 @@ func (c *executorServiceClient) Diff(ctx context.Context, req *pb.DiffRequest) (
 	return nil, err
 }
 
+// Watch calls snapws.v1.ExecutorService.Watch.
+func (c *executorServiceClient) Watch(ctx context.Context, req *pb.WatchRequest) (*connect.ServerStreamForClient[pb.GenerationChanges], error) {
+	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadPatch calls snapws.v1.ExecutorService.ReadPatch.
+func (c *executorServiceClient) ReadPatch(ctx context.Context, req *pb.DiffRequest) (*connect.ServerStreamForClient[pb.ReadPatchResponse], error) {
+	return c.readPatch.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ListFiles calls snapws.v1.ExecutorService.ListFiles.
+func (c *executorServiceClient) ListFiles(ctx context.Context, req *pb.ListFilesRequest) (*connect.ServerStreamForClient[pb.ListFilesResponse], error) {
+	return c.listFiles.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadFile calls snapws.v1.ExecutorService.ReadFile.
+func (c *executorServiceClient) ReadFile(ctx context.Context, req *pb.ReadFileRequest) (*connect.ServerStreamForClient[pb.ReadFileResponse], error) {
+	return c.readFile.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Put calls snapws.v1.ExecutorService.Put.
+func (c *executorServiceClient) Put(ctx context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CommitResponse], error) {
+	return c.put.CallClientStreamSimple(ctx)
+}
+
+// CreateFromTar calls snapws.v1.ExecutorService.CreateFromTar.
+func (c *executorServiceClient) CreateFromTar(ctx context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, pb.CreateResponse], error) {
+	return c.createFromTar.CallClientStreamSimple(ctx)
+}
+
 // Fork calls snapws.v1.ExecutorService.Fork.
 func (c *executorServiceClient) Fork(ctx context.Context, req *pb.ForkRequest) (*pb.CreateResponse, error) {
 	response, err := c.fork.CallUnary(ctx, connect.NewRequest(req))
@@ -493,8 +837,26 @@ func (c *executorServiceClient) Delete(ctx context.Context, req *pb.WorkspaceReq
 }
 
 // Undelete calls snapws.v1.ExecutorService.Undelete.
-func (c *executorServiceClient) Undelete(ctx context.Context, req *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
+func (c *executorServiceClient) Undelete(ctx context.Context, req *pb.UndeleteRequest) (*pb.WorkspaceInfo, error) {
 	response, err := c.undelete.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Purge calls snapws.v1.ExecutorService.Purge.
+func (c *executorServiceClient) Purge(ctx context.Context, req *pb.PurgeRequest) (*pb.PurgeResponse, error) {
+	response, err := c.purge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUsage calls snapws.v1.ExecutorService.ListUsage.
+func (c *executorServiceClient) ListUsage(ctx context.Context, req *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
+	response, err := c.listUsage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -581,12 +943,30 @@ func (c *executorServiceClient) ListContendedPaths(ctx context.Context, req *pb.
 // ExecutorServiceHandler is an implementation of the snapws.v1.ExecutorService service.
 type ExecutorServiceHandler interface {
 	Create(context.Context, *pb.CreateRequest) (*pb.CreateResponse, error)
+	// Compares a directory with a workspace, apart from modification times.
+	CompareSource(context.Context, *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error)
 	Mount(context.Context, *pb.MountRequest) (*pb.MountInfo, error)
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
+	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
+	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
+	// Confirms that the caller has a CommitResponse with needs_acknowledgement. Until then, every Commit of the mount returns that response.
+	AcknowledgeFork(context.Context, *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error)
+	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
+	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
 	Unmount(context.Context, *pb.UnmountRequest) (*pb.UnmountResponse, error)
+	// For a caller that gave up on Mount. It removes the mount that this call made or will make, and fails as Unmount does if that stays.
+	CancelMount(context.Context, *pb.CancelMountRequest) (*pb.UnmountResponse, error)
+	Renew(context.Context, *pb.RenewRequest) (*pb.MountInfo, error)
+	Checkpoint(context.Context, *pb.CheckpointRequest) (*pb.CheckpointResponse, error)
+	// Checkpoint for each mount with changes, of all users. It needs the permission of SetDraining.
+	CheckpointMounts(context.Context, *pb.CheckpointMountsRequest) (*pb.CheckpointMountsResponse, error)
+	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
+	DeleteCheckpoint(context.Context, *pb.DeleteCheckpointRequest) (*pb.CheckpointInfo, error)
 	ListMounts(context.Context, *pb.ListMountsRequest) (*pb.ListMountsResponse, error)
+	// Lists what a sandbox must hide from a run, beside this socket.
+	ListProtectedPaths(context.Context, *pb.ListProtectedPathsRequest) (*pb.ListProtectedPathsResponse, error)
 	// While draining, the executor refuses new mounts and is not ready. A restart ends that.
 	SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error)
 	// Waits in the workspace's queue for the paths, sends one message, and then holds
@@ -597,11 +977,22 @@ type ExecutorServiceHandler interface {
 	ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error)
 	ReadLog(context.Context, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 	Diff(context.Context, *pb.DiffRequest) (*pb.DiffResponse, error)
+	// Sends each later generation, once and in order. It ends only with an error.
+	Watch(context.Context, *pb.WatchRequest, *connect.ServerStream[pb.GenerationChanges]) error
+	// Sends the difference in Git's unified format.
+	ReadPatch(context.Context, *pb.DiffRequest, *connect.ServerStream[pb.ReadPatchResponse]) error
+	ListFiles(context.Context, *pb.ListFilesRequest, *connect.ServerStream[pb.ListFilesResponse]) error
+	ReadFile(context.Context, *pb.ReadFileRequest, *connect.ServerStream[pb.ReadFileResponse]) error
+	Put(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CommitResponse, error)
+	CreateFromTar(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CreateResponse, error)
 	Fork(context.Context, *pb.ForkRequest) (*pb.CreateResponse, error)
 	Restore(context.Context, *pb.RestoreRequest) (*pb.GenerationResponse, error)
 	Tag(context.Context, *pb.TagRequest) (*pb.GenerationResponse, error)
 	Delete(context.Context, *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error)
-	Undelete(context.Context, *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error)
+	Undelete(context.Context, *pb.UndeleteRequest) (*pb.WorkspaceInfo, error)
+	// Drops generations or a workspace now. A repeat reports who may still hold their content.
+	Purge(context.Context, *pb.PurgeRequest) (*pb.PurgeResponse, error)
+	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
 	Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error)
 	Export(context.Context, *pb.ExportRequest, *connect.ServerStream[pb.ExportResponse]) error
 	Prefetch(context.Context, *pb.WorkspaceRequest) (*pb.GenerationResponse, error)
@@ -626,6 +1017,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("Create")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceCompareSourceHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCompareSourceProcedure,
+		svc.CompareSource,
+		connect.WithSchema(executorServiceMethods.ByName("CompareSource")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceMountHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceMountProcedure,
 		svc.Mount,
@@ -644,6 +1041,24 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("Commit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceCommitPathsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCommitPathsProcedure,
+		svc.CommitPaths,
+		connect.WithSchema(executorServiceMethods.ByName("CommitPaths")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceAcknowledgeForkHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceAcknowledgeForkProcedure,
+		svc.AcknowledgeFork,
+		connect.WithSchema(executorServiceMethods.ByName("AcknowledgeFork")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceLookupCommitHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceLookupCommitProcedure,
+		svc.LookupCommit,
+		connect.WithSchema(executorServiceMethods.ByName("LookupCommit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceRebaseHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceRebaseProcedure,
 		svc.Rebase,
@@ -656,10 +1071,52 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("Unmount")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceCancelMountHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCancelMountProcedure,
+		svc.CancelMount,
+		connect.WithSchema(executorServiceMethods.ByName("CancelMount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceRenewHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceRenewProcedure,
+		svc.Renew,
+		connect.WithSchema(executorServiceMethods.ByName("Renew")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCheckpointHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCheckpointProcedure,
+		svc.Checkpoint,
+		connect.WithSchema(executorServiceMethods.ByName("Checkpoint")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCheckpointMountsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceCheckpointMountsProcedure,
+		svc.CheckpointMounts,
+		connect.WithSchema(executorServiceMethods.ByName("CheckpointMounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceListCheckpointsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceListCheckpointsProcedure,
+		svc.ListCheckpoints,
+		connect.WithSchema(executorServiceMethods.ByName("ListCheckpoints")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceDeleteCheckpointHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceDeleteCheckpointProcedure,
+		svc.DeleteCheckpoint,
+		connect.WithSchema(executorServiceMethods.ByName("DeleteCheckpoint")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceListMountsHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceListMountsProcedure,
 		svc.ListMounts,
 		connect.WithSchema(executorServiceMethods.ByName("ListMounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceListProtectedPathsHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceListProtectedPathsProcedure,
+		svc.ListProtectedPaths,
+		connect.WithSchema(executorServiceMethods.ByName("ListProtectedPaths")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceSetDrainingHandler := connect.NewUnaryHandlerSimple(
@@ -698,6 +1155,42 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("Diff")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceWatchHandler := connect.NewServerStreamHandlerSimple(
+		ExecutorServiceWatchProcedure,
+		svc.Watch,
+		connect.WithSchema(executorServiceMethods.ByName("Watch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceReadPatchHandler := connect.NewServerStreamHandlerSimple(
+		ExecutorServiceReadPatchProcedure,
+		svc.ReadPatch,
+		connect.WithSchema(executorServiceMethods.ByName("ReadPatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceListFilesHandler := connect.NewServerStreamHandlerSimple(
+		ExecutorServiceListFilesProcedure,
+		svc.ListFiles,
+		connect.WithSchema(executorServiceMethods.ByName("ListFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceReadFileHandler := connect.NewServerStreamHandlerSimple(
+		ExecutorServiceReadFileProcedure,
+		svc.ReadFile,
+		connect.WithSchema(executorServiceMethods.ByName("ReadFile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServicePutHandler := connect.NewClientStreamHandlerSimple(
+		ExecutorServicePutProcedure,
+		svc.Put,
+		connect.WithSchema(executorServiceMethods.ByName("Put")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceCreateFromTarHandler := connect.NewClientStreamHandlerSimple(
+		ExecutorServiceCreateFromTarProcedure,
+		svc.CreateFromTar,
+		connect.WithSchema(executorServiceMethods.ByName("CreateFromTar")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceForkHandler := connect.NewUnaryHandlerSimple(
 		ExecutorServiceForkProcedure,
 		svc.Fork,
@@ -726,6 +1219,18 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		ExecutorServiceUndeleteProcedure,
 		svc.Undelete,
 		connect.WithSchema(executorServiceMethods.ByName("Undelete")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServicePurgeHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServicePurgeProcedure,
+		svc.Purge,
+		connect.WithSchema(executorServiceMethods.ByName("Purge")),
+		connect.WithHandlerOptions(opts...),
+	)
+	executorServiceListUsageHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceListUsageProcedure,
+		svc.ListUsage,
+		connect.WithSchema(executorServiceMethods.ByName("ListUsage")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceConfigureHandler := connect.NewUnaryHandlerSimple(
@@ -786,18 +1291,40 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case ExecutorServiceCreateProcedure:
 			executorServiceCreateHandler.ServeHTTP(w, r)
+		case ExecutorServiceCompareSourceProcedure:
+			executorServiceCompareSourceHandler.ServeHTTP(w, r)
 		case ExecutorServiceMountProcedure:
 			executorServiceMountHandler.ServeHTTP(w, r)
 		case ExecutorServiceGetStatusProcedure:
 			executorServiceGetStatusHandler.ServeHTTP(w, r)
 		case ExecutorServiceCommitProcedure:
 			executorServiceCommitHandler.ServeHTTP(w, r)
+		case ExecutorServiceCommitPathsProcedure:
+			executorServiceCommitPathsHandler.ServeHTTP(w, r)
+		case ExecutorServiceAcknowledgeForkProcedure:
+			executorServiceAcknowledgeForkHandler.ServeHTTP(w, r)
+		case ExecutorServiceLookupCommitProcedure:
+			executorServiceLookupCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceRebaseProcedure:
 			executorServiceRebaseHandler.ServeHTTP(w, r)
 		case ExecutorServiceUnmountProcedure:
 			executorServiceUnmountHandler.ServeHTTP(w, r)
+		case ExecutorServiceCancelMountProcedure:
+			executorServiceCancelMountHandler.ServeHTTP(w, r)
+		case ExecutorServiceRenewProcedure:
+			executorServiceRenewHandler.ServeHTTP(w, r)
+		case ExecutorServiceCheckpointProcedure:
+			executorServiceCheckpointHandler.ServeHTTP(w, r)
+		case ExecutorServiceCheckpointMountsProcedure:
+			executorServiceCheckpointMountsHandler.ServeHTTP(w, r)
+		case ExecutorServiceListCheckpointsProcedure:
+			executorServiceListCheckpointsHandler.ServeHTTP(w, r)
+		case ExecutorServiceDeleteCheckpointProcedure:
+			executorServiceDeleteCheckpointHandler.ServeHTTP(w, r)
 		case ExecutorServiceListMountsProcedure:
 			executorServiceListMountsHandler.ServeHTTP(w, r)
+		case ExecutorServiceListProtectedPathsProcedure:
+			executorServiceListProtectedPathsHandler.ServeHTTP(w, r)
 		case ExecutorServiceSetDrainingProcedure:
 			executorServiceSetDrainingHandler.ServeHTTP(w, r)
 		case ExecutorServiceHoldReservationProcedure:
@@ -810,6 +1337,18 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceReadLogHandler.ServeHTTP(w, r)
 		case ExecutorServiceDiffProcedure:
 			executorServiceDiffHandler.ServeHTTP(w, r)
+		case ExecutorServiceWatchProcedure:
+			executorServiceWatchHandler.ServeHTTP(w, r)
+		case ExecutorServiceReadPatchProcedure:
+			executorServiceReadPatchHandler.ServeHTTP(w, r)
+		case ExecutorServiceListFilesProcedure:
+			executorServiceListFilesHandler.ServeHTTP(w, r)
+		case ExecutorServiceReadFileProcedure:
+			executorServiceReadFileHandler.ServeHTTP(w, r)
+		case ExecutorServicePutProcedure:
+			executorServicePutHandler.ServeHTTP(w, r)
+		case ExecutorServiceCreateFromTarProcedure:
+			executorServiceCreateFromTarHandler.ServeHTTP(w, r)
 		case ExecutorServiceForkProcedure:
 			executorServiceForkHandler.ServeHTTP(w, r)
 		case ExecutorServiceRestoreProcedure:
@@ -820,6 +1359,10 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceDeleteHandler.ServeHTTP(w, r)
 		case ExecutorServiceUndeleteProcedure:
 			executorServiceUndeleteHandler.ServeHTTP(w, r)
+		case ExecutorServicePurgeProcedure:
+			executorServicePurgeHandler.ServeHTTP(w, r)
+		case ExecutorServiceListUsageProcedure:
+			executorServiceListUsageHandler.ServeHTTP(w, r)
 		case ExecutorServiceConfigureProcedure:
 			executorServiceConfigureHandler.ServeHTTP(w, r)
 		case ExecutorServiceExportProcedure:
@@ -851,6 +1394,10 @@ func (UnimplementedExecutorServiceHandler) Create(context.Context, *pb.CreateReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Create is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) CompareSource(context.Context, *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CompareSource is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) Mount(context.Context, *pb.MountRequest) (*pb.MountInfo, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Mount is not implemented"))
 }
@@ -863,6 +1410,18 @@ func (UnimplementedExecutorServiceHandler) Commit(context.Context, *pb.CommitReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Commit is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CommitPaths is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) AcknowledgeFork(context.Context, *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.AcknowledgeFork is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.LookupCommit is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Rebase is not implemented"))
 }
@@ -871,8 +1430,36 @@ func (UnimplementedExecutorServiceHandler) Unmount(context.Context, *pb.UnmountR
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Unmount is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) CancelMount(context.Context, *pb.CancelMountRequest) (*pb.UnmountResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CancelMount is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) Renew(context.Context, *pb.RenewRequest) (*pb.MountInfo, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Renew is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) Checkpoint(context.Context, *pb.CheckpointRequest) (*pb.CheckpointResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Checkpoint is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) CheckpointMounts(context.Context, *pb.CheckpointMountsRequest) (*pb.CheckpointMountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CheckpointMounts is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListCheckpoints is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) DeleteCheckpoint(context.Context, *pb.DeleteCheckpointRequest) (*pb.CheckpointInfo, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.DeleteCheckpoint is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) ListMounts(context.Context, *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListMounts is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListProtectedPaths(context.Context, *pb.ListProtectedPathsRequest) (*pb.ListProtectedPathsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListProtectedPaths is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) SetDraining(context.Context, *pb.SetDrainingRequest) (*pb.SetDrainingResponse, error) {
@@ -899,6 +1486,30 @@ func (UnimplementedExecutorServiceHandler) Diff(context.Context, *pb.DiffRequest
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Diff is not implemented"))
 }
 
+func (UnimplementedExecutorServiceHandler) Watch(context.Context, *pb.WatchRequest, *connect.ServerStream[pb.GenerationChanges]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Watch is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ReadPatch(context.Context, *pb.DiffRequest, *connect.ServerStream[pb.ReadPatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ReadPatch is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListFiles(context.Context, *pb.ListFilesRequest, *connect.ServerStream[pb.ListFilesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListFiles is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ReadFile(context.Context, *pb.ReadFileRequest, *connect.ServerStream[pb.ReadFileResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ReadFile is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) Put(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Put is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) CreateFromTar(context.Context, *connect.ClientStream[pb.UploadRequest]) (*pb.CreateResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CreateFromTar is not implemented"))
+}
+
 func (UnimplementedExecutorServiceHandler) Fork(context.Context, *pb.ForkRequest) (*pb.CreateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Fork is not implemented"))
 }
@@ -915,8 +1526,16 @@ func (UnimplementedExecutorServiceHandler) Delete(context.Context, *pb.Workspace
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Delete is not implemented"))
 }
 
-func (UnimplementedExecutorServiceHandler) Undelete(context.Context, *pb.WorkspaceRequest) (*pb.WorkspaceInfo, error) {
+func (UnimplementedExecutorServiceHandler) Undelete(context.Context, *pb.UndeleteRequest) (*pb.WorkspaceInfo, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Undelete is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) Purge(context.Context, *pb.PurgeRequest) (*pb.PurgeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Purge is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.ListUsage is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error) {

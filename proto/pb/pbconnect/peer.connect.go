@@ -43,9 +43,6 @@ const (
 	// TrackerServiceListHoldersProcedure is the fully-qualified name of the TrackerService's
 	// ListHolders RPC.
 	TrackerServiceListHoldersProcedure = "/snapws.v1.TrackerService/ListHolders"
-	// PeerServiceReadPeerManifestProcedure is the fully-qualified name of the PeerService's
-	// ReadPeerManifest RPC.
-	PeerServiceReadPeerManifestProcedure = "/snapws.v1.PeerService/ReadPeerManifest"
 	// PeerServiceReadPeerChunksProcedure is the fully-qualified name of the PeerService's
 	// ReadPeerChunks RPC.
 	PeerServiceReadPeerChunksProcedure = "/snapws.v1.PeerService/ReadPeerChunks"
@@ -189,8 +186,6 @@ func (UnimplementedTrackerServiceHandler) ListHolders(context.Context, *pb.ListH
 
 // PeerServiceClient is a client for the snapws.v1.PeerService service.
 type PeerServiceClient interface {
-	// The frames' data, joined, is a ManifestPage.
-	ReadPeerManifest(context.Context, *pb.ReadPeerManifestRequest) (*connect.ServerStreamForClient[pb.PeerFrame], error)
 	// Sends each requested frame at most once, in the order in which they become available.
 	ReadPeerChunks(context.Context, *pb.ReadPeerChunksRequest) (*connect.ServerStreamForClient[pb.PeerFrame], error)
 }
@@ -206,12 +201,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 	baseURL = strings.TrimRight(baseURL, "/")
 	peerServiceMethods := pb.File_peer_proto.Services().ByName("PeerService").Methods()
 	return &peerServiceClient{
-		readPeerManifest: connect.NewClient[pb.ReadPeerManifestRequest, pb.PeerFrame](
-			httpClient,
-			baseURL+PeerServiceReadPeerManifestProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("ReadPeerManifest")),
-			connect.WithClientOptions(opts...),
-		),
 		readPeerChunks: connect.NewClient[pb.ReadPeerChunksRequest, pb.PeerFrame](
 			httpClient,
 			baseURL+PeerServiceReadPeerChunksProcedure,
@@ -223,13 +212,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	readPeerManifest *connect.Client[pb.ReadPeerManifestRequest, pb.PeerFrame]
-	readPeerChunks   *connect.Client[pb.ReadPeerChunksRequest, pb.PeerFrame]
-}
-
-// ReadPeerManifest calls snapws.v1.PeerService.ReadPeerManifest.
-func (c *peerServiceClient) ReadPeerManifest(ctx context.Context, req *pb.ReadPeerManifestRequest) (*connect.ServerStreamForClient[pb.PeerFrame], error) {
-	return c.readPeerManifest.CallServerStream(ctx, connect.NewRequest(req))
+	readPeerChunks *connect.Client[pb.ReadPeerChunksRequest, pb.PeerFrame]
 }
 
 // ReadPeerChunks calls snapws.v1.PeerService.ReadPeerChunks.
@@ -239,8 +222,6 @@ func (c *peerServiceClient) ReadPeerChunks(ctx context.Context, req *pb.ReadPeer
 
 // PeerServiceHandler is an implementation of the snapws.v1.PeerService service.
 type PeerServiceHandler interface {
-	// The frames' data, joined, is a ManifestPage.
-	ReadPeerManifest(context.Context, *pb.ReadPeerManifestRequest, *connect.ServerStream[pb.PeerFrame]) error
 	// Sends each requested frame at most once, in the order in which they become available.
 	ReadPeerChunks(context.Context, *pb.ReadPeerChunksRequest, *connect.ServerStream[pb.PeerFrame]) error
 }
@@ -252,12 +233,6 @@ type PeerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	peerServiceMethods := pb.File_peer_proto.Services().ByName("PeerService").Methods()
-	peerServiceReadPeerManifestHandler := connect.NewServerStreamHandlerSimple(
-		PeerServiceReadPeerManifestProcedure,
-		svc.ReadPeerManifest,
-		connect.WithSchema(peerServiceMethods.ByName("ReadPeerManifest")),
-		connect.WithHandlerOptions(opts...),
-	)
 	peerServiceReadPeerChunksHandler := connect.NewServerStreamHandlerSimple(
 		PeerServiceReadPeerChunksProcedure,
 		svc.ReadPeerChunks,
@@ -266,8 +241,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 	)
 	return "/snapws.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case PeerServiceReadPeerManifestProcedure:
-			peerServiceReadPeerManifestHandler.ServeHTTP(w, r)
 		case PeerServiceReadPeerChunksProcedure:
 			peerServiceReadPeerChunksHandler.ServeHTTP(w, r)
 		default:
@@ -278,10 +251,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 
 // UnimplementedPeerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedPeerServiceHandler struct{}
-
-func (UnimplementedPeerServiceHandler) ReadPeerManifest(context.Context, *pb.ReadPeerManifestRequest, *connect.ServerStream[pb.PeerFrame]) error {
-	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.PeerService.ReadPeerManifest is not implemented"))
-}
 
 func (UnimplementedPeerServiceHandler) ReadPeerChunks(context.Context, *pb.ReadPeerChunksRequest, *connect.ServerStream[pb.PeerFrame]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.PeerService.ReadPeerChunks is not implemented"))

@@ -51,21 +51,52 @@ const (
 	// StorageServiceReadManifestProcedure is the fully-qualified name of the StorageService's
 	// ReadManifest RPC.
 	StorageServiceReadManifestProcedure = "/snapws.v1.StorageService/ReadManifest"
+	// StorageServiceReadManifestPartProcedure is the fully-qualified name of the StorageService's
+	// ReadManifestPart RPC.
+	StorageServiceReadManifestPartProcedure = "/snapws.v1.StorageService/ReadManifestPart"
+	// StorageServicePollChangesProcedure is the fully-qualified name of the StorageService's
+	// PollChanges RPC.
+	StorageServicePollChangesProcedure = "/snapws.v1.StorageService/PollChanges"
+	// StorageServiceReadPathProcedure is the fully-qualified name of the StorageService's ReadPath RPC.
+	StorageServiceReadPathProcedure = "/snapws.v1.StorageService/ReadPath"
 	// StorageServiceReadEntriesProcedure is the fully-qualified name of the StorageService's
 	// ReadEntries RPC.
 	StorageServiceReadEntriesProcedure = "/snapws.v1.StorageService/ReadEntries"
+	// StorageServiceReadHeadProcedure is the fully-qualified name of the StorageService's ReadHead RPC.
+	StorageServiceReadHeadProcedure = "/snapws.v1.StorageService/ReadHead"
 	// StorageServiceLookupRequestProcedure is the fully-qualified name of the StorageService's
 	// LookupRequest RPC.
 	StorageServiceLookupRequestProcedure = "/snapws.v1.StorageService/LookupRequest"
 	// StorageServiceListOpenMountsProcedure is the fully-qualified name of the StorageService's
 	// ListOpenMounts RPC.
 	StorageServiceListOpenMountsProcedure = "/snapws.v1.StorageService/ListOpenMounts"
+	// StorageServiceListCheckpointsProcedure is the fully-qualified name of the StorageService's
+	// ListCheckpoints RPC.
+	StorageServiceListCheckpointsProcedure = "/snapws.v1.StorageService/ListCheckpoints"
+	// StorageServiceFindCommittedChangesProcedure is the fully-qualified name of the StorageService's
+	// FindCommittedChanges RPC.
+	StorageServiceFindCommittedChangesProcedure = "/snapws.v1.StorageService/FindCommittedChanges"
 	// StorageServiceListContendedPathsProcedure is the fully-qualified name of the StorageService's
 	// ListContendedPaths RPC.
 	StorageServiceListContendedPathsProcedure = "/snapws.v1.StorageService/ListContendedPaths"
+	// StorageServiceReportInstanceProcedure is the fully-qualified name of the StorageService's
+	// ReportInstance RPC.
+	StorageServiceReportInstanceProcedure = "/snapws.v1.StorageService/ReportInstance"
 	// StorageServiceGetNodeStatusProcedure is the fully-qualified name of the StorageService's
 	// GetNodeStatus RPC.
 	StorageServiceGetNodeStatusProcedure = "/snapws.v1.StorageService/GetNodeStatus"
+	// StorageServiceListUsageProcedure is the fully-qualified name of the StorageService's ListUsage
+	// RPC.
+	StorageServiceListUsageProcedure = "/snapws.v1.StorageService/ListUsage"
+	// StorageServicePlanPurgeProcedure is the fully-qualified name of the StorageService's PlanPurge
+	// RPC.
+	StorageServicePlanPurgeProcedure = "/snapws.v1.StorageService/PlanPurge"
+	// StorageServiceListContentHoldersProcedure is the fully-qualified name of the StorageService's
+	// ListContentHolders RPC.
+	StorageServiceListContentHoldersProcedure = "/snapws.v1.StorageService/ListContentHolders"
+	// StorageServiceListPurgesProcedure is the fully-qualified name of the StorageService's ListPurges
+	// RPC.
+	StorageServiceListPurgesProcedure = "/snapws.v1.StorageService/ListPurges"
 	// StorageServiceCollectProcedure is the fully-qualified name of the StorageService's Collect RPC.
 	StorageServiceCollectProcedure = "/snapws.v1.StorageService/Collect"
 	// StorageServiceVerifyProcedure is the fully-qualified name of the StorageService's Verify RPC.
@@ -76,6 +107,8 @@ const (
 	// StorageServiceRemoveMemberProcedure is the fully-qualified name of the StorageService's
 	// RemoveMember RPC.
 	StorageServiceRemoveMemberProcedure = "/snapws.v1.StorageService/RemoveMember"
+	// StorageServiceRevokeProcedure is the fully-qualified name of the StorageService's Revoke RPC.
+	StorageServiceRevokeProcedure = "/snapws.v1.StorageService/Revoke"
 )
 
 // StorageServiceClient is a client for the snapws.v1.StorageService service.
@@ -90,19 +123,40 @@ type StorageServiceClient interface {
 	ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error)
 	ReadLog(context.Context, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 	ReadManifest(context.Context, *pb.ReadManifestRequest) (*connect.ServerStreamForClient[pb.ManifestPage], error)
+	// Since version 2.
+	ReadManifestPart(context.Context, *pb.ReadManifestPartRequest) (*connect.ServerStreamForClient[pb.PackedEntries], error)
+	// Since version 2. Leader only. Waits for a short time if no generation follows after_generation.
+	PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error)
+	// Since version 2.
+	ReadPath(context.Context, *pb.ReadPathRequest) (*connect.ServerStreamForClient[pb.ReadPathResponse], error)
 	ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error)
+	// Since version 2. Linearizable.
+	ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	// Since version 2, like FindCommittedChanges.
+	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
+	FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error)
 	// Leader only. The paths with the most conflicts in its memory.
 	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
+	// Since version 2. Leader only. An executor repeats it every 5 s, and learns whether another uses its identity.
+	ReportInstance(context.Context, *pb.ReportInstanceRequest) (*pb.ReportInstanceResponse, error)
 	// Answered from this node's own view, also without a quorum.
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
+	// Since version 2, like the next three.
+	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
+	PlanPurge(context.Context, *pb.PurgeRequest) (*pb.PurgePlan, error)
+	// The response has only remaining.
+	ListContentHolders(context.Context, *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error)
+	ListPurges(context.Context, *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	// Leader only, and only with a storage node's certificate. A call starts a change, which
 	// continues without the caller. Repeating the call reports its progress.
 	AddMember(context.Context, *pb.AddMemberRequest) (*pb.MembershipProgress, error)
 	RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.MembershipProgress, error)
+	// Since version 2. Leader only, and only with a storage node's certificate. It returns once the running nodes refuse the identity.
+	Revoke(context.Context, *pb.RevokeIdentity) (*pb.RevokeResponse, error)
 }
 
 // NewStorageServiceClient constructs a client for the snapws.v1.StorageService service. By default,
@@ -158,10 +212,34 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("ReadManifest")),
 			connect.WithClientOptions(opts...),
 		),
+		readManifestPart: connect.NewClient[pb.ReadManifestPartRequest, pb.PackedEntries](
+			httpClient,
+			baseURL+StorageServiceReadManifestPartProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ReadManifestPart")),
+			connect.WithClientOptions(opts...),
+		),
+		pollChanges: connect.NewClient[pb.PollChangesRequest, pb.PollChangesResponse](
+			httpClient,
+			baseURL+StorageServicePollChangesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("PollChanges")),
+			connect.WithClientOptions(opts...),
+		),
+		readPath: connect.NewClient[pb.ReadPathRequest, pb.ReadPathResponse](
+			httpClient,
+			baseURL+StorageServiceReadPathProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ReadPath")),
+			connect.WithClientOptions(opts...),
+		),
 		readEntries: connect.NewClient[pb.ReadEntriesRequest, pb.ReadEntriesResponse](
 			httpClient,
 			baseURL+StorageServiceReadEntriesProcedure,
 			connect.WithSchema(storageServiceMethods.ByName("ReadEntries")),
+			connect.WithClientOptions(opts...),
+		),
+		readHead: connect.NewClient[pb.ReadHeadRequest, pb.ReadHeadResponse](
+			httpClient,
+			baseURL+StorageServiceReadHeadProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ReadHead")),
 			connect.WithClientOptions(opts...),
 		),
 		lookupRequest: connect.NewClient[pb.LookupRequestRequest, pb.LookupRequestResponse](
@@ -176,16 +254,58 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("ListOpenMounts")),
 			connect.WithClientOptions(opts...),
 		),
+		listCheckpoints: connect.NewClient[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse](
+			httpClient,
+			baseURL+StorageServiceListCheckpointsProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListCheckpoints")),
+			connect.WithClientOptions(opts...),
+		),
+		findCommittedChanges: connect.NewClient[pb.FindCommittedChangesRequest, pb.FindCommittedChangesResponse](
+			httpClient,
+			baseURL+StorageServiceFindCommittedChangesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("FindCommittedChanges")),
+			connect.WithClientOptions(opts...),
+		),
 		listContendedPaths: connect.NewClient[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse](
 			httpClient,
 			baseURL+StorageServiceListContendedPathsProcedure,
 			connect.WithSchema(storageServiceMethods.ByName("ListContendedPaths")),
 			connect.WithClientOptions(opts...),
 		),
+		reportInstance: connect.NewClient[pb.ReportInstanceRequest, pb.ReportInstanceResponse](
+			httpClient,
+			baseURL+StorageServiceReportInstanceProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ReportInstance")),
+			connect.WithClientOptions(opts...),
+		),
 		getNodeStatus: connect.NewClient[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse](
 			httpClient,
 			baseURL+StorageServiceGetNodeStatusProcedure,
 			connect.WithSchema(storageServiceMethods.ByName("GetNodeStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		listUsage: connect.NewClient[pb.ListUsageRequest, pb.ListUsageResponse](
+			httpClient,
+			baseURL+StorageServiceListUsageProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListUsage")),
+			connect.WithClientOptions(opts...),
+		),
+		planPurge: connect.NewClient[pb.PurgeRequest, pb.PurgePlan](
+			httpClient,
+			baseURL+StorageServicePlanPurgeProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("PlanPurge")),
+			connect.WithClientOptions(opts...),
+		),
+		listContentHolders: connect.NewClient[pb.ListContentHoldersRequest, pb.PurgeResponse](
+			httpClient,
+			baseURL+StorageServiceListContentHoldersProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListContentHolders")),
+			connect.WithClientOptions(opts...),
+		),
+		listPurges: connect.NewClient[pb.ListPurgesRequest, pb.ListPurgesResponse](
+			httpClient,
+			baseURL+StorageServiceListPurgesProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListPurges")),
 			connect.WithClientOptions(opts...),
 		),
 		collect: connect.NewClient[pb.CollectRequest, pb.CollectResponse](
@@ -212,27 +332,45 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		revoke: connect.NewClient[pb.RevokeIdentity, pb.RevokeResponse](
+			httpClient,
+			baseURL+StorageServiceRevokeProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // storageServiceClient implements StorageServiceClient.
 type storageServiceClient struct {
-	propose            *connect.Client[pb.ProposeRequest, pb.ProposeResponse]
-	reserve            *connect.Client[pb.ReserveRequest, pb.ReadEntriesResponse]
-	releaseReservation *connect.Client[pb.ReleaseReservationRequest, pb.ReleaseReservationResponse]
-	getWorkspace       *connect.Client[pb.GetWorkspaceRequest, pb.WorkspaceInfo]
-	listWorkspaces     *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
-	readLog            *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
-	readManifest       *connect.Client[pb.ReadManifestRequest, pb.ManifestPage]
-	readEntries        *connect.Client[pb.ReadEntriesRequest, pb.ReadEntriesResponse]
-	lookupRequest      *connect.Client[pb.LookupRequestRequest, pb.LookupRequestResponse]
-	listOpenMounts     *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
-	listContendedPaths *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
-	getNodeStatus      *connect.Client[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse]
-	collect            *connect.Client[pb.CollectRequest, pb.CollectResponse]
-	verify             *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
-	addMember          *connect.Client[pb.AddMemberRequest, pb.MembershipProgress]
-	removeMember       *connect.Client[pb.RemoveMemberRequest, pb.MembershipProgress]
+	propose              *connect.Client[pb.ProposeRequest, pb.ProposeResponse]
+	reserve              *connect.Client[pb.ReserveRequest, pb.ReadEntriesResponse]
+	releaseReservation   *connect.Client[pb.ReleaseReservationRequest, pb.ReleaseReservationResponse]
+	getWorkspace         *connect.Client[pb.GetWorkspaceRequest, pb.WorkspaceInfo]
+	listWorkspaces       *connect.Client[pb.ListWorkspacesRequest, pb.ListWorkspacesResponse]
+	readLog              *connect.Client[pb.ReadLogRequest, pb.ReadLogResponse]
+	readManifest         *connect.Client[pb.ReadManifestRequest, pb.ManifestPage]
+	readManifestPart     *connect.Client[pb.ReadManifestPartRequest, pb.PackedEntries]
+	pollChanges          *connect.Client[pb.PollChangesRequest, pb.PollChangesResponse]
+	readPath             *connect.Client[pb.ReadPathRequest, pb.ReadPathResponse]
+	readEntries          *connect.Client[pb.ReadEntriesRequest, pb.ReadEntriesResponse]
+	readHead             *connect.Client[pb.ReadHeadRequest, pb.ReadHeadResponse]
+	lookupRequest        *connect.Client[pb.LookupRequestRequest, pb.LookupRequestResponse]
+	listOpenMounts       *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
+	listCheckpoints      *connect.Client[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse]
+	findCommittedChanges *connect.Client[pb.FindCommittedChangesRequest, pb.FindCommittedChangesResponse]
+	listContendedPaths   *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
+	reportInstance       *connect.Client[pb.ReportInstanceRequest, pb.ReportInstanceResponse]
+	getNodeStatus        *connect.Client[pb.GetNodeStatusRequest, pb.GetNodeStatusResponse]
+	listUsage            *connect.Client[pb.ListUsageRequest, pb.ListUsageResponse]
+	planPurge            *connect.Client[pb.PurgeRequest, pb.PurgePlan]
+	listContentHolders   *connect.Client[pb.ListContentHoldersRequest, pb.PurgeResponse]
+	listPurges           *connect.Client[pb.ListPurgesRequest, pb.ListPurgesResponse]
+	collect              *connect.Client[pb.CollectRequest, pb.CollectResponse]
+	verify               *connect.Client[pb.VerifyRequest, pb.VerifyResponse]
+	addMember            *connect.Client[pb.AddMemberRequest, pb.MembershipProgress]
+	removeMember         *connect.Client[pb.RemoveMemberRequest, pb.MembershipProgress]
+	revoke               *connect.Client[pb.RevokeIdentity, pb.RevokeResponse]
 }
 
 // Propose calls snapws.v1.StorageService.Propose.
@@ -294,9 +432,37 @@ func (c *storageServiceClient) ReadManifest(ctx context.Context, req *pb.ReadMan
 	return c.readManifest.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ReadManifestPart calls snapws.v1.StorageService.ReadManifestPart.
+func (c *storageServiceClient) ReadManifestPart(ctx context.Context, req *pb.ReadManifestPartRequest) (*connect.ServerStreamForClient[pb.PackedEntries], error) {
+	return c.readManifestPart.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// PollChanges calls snapws.v1.StorageService.PollChanges.
+func (c *storageServiceClient) PollChanges(ctx context.Context, req *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	response, err := c.pollChanges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadPath calls snapws.v1.StorageService.ReadPath.
+func (c *storageServiceClient) ReadPath(ctx context.Context, req *pb.ReadPathRequest) (*connect.ServerStreamForClient[pb.ReadPathResponse], error) {
+	return c.readPath.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ReadEntries calls snapws.v1.StorageService.ReadEntries.
 func (c *storageServiceClient) ReadEntries(ctx context.Context, req *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error) {
 	response, err := c.readEntries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadHead calls snapws.v1.StorageService.ReadHead.
+func (c *storageServiceClient) ReadHead(ctx context.Context, req *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error) {
+	response, err := c.readHead.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -321,6 +487,24 @@ func (c *storageServiceClient) ListOpenMounts(ctx context.Context, req *pb.ListO
 	return nil, err
 }
 
+// ListCheckpoints calls snapws.v1.StorageService.ListCheckpoints.
+func (c *storageServiceClient) ListCheckpoints(ctx context.Context, req *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error) {
+	response, err := c.listCheckpoints.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindCommittedChanges calls snapws.v1.StorageService.FindCommittedChanges.
+func (c *storageServiceClient) FindCommittedChanges(ctx context.Context, req *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error) {
+	response, err := c.findCommittedChanges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListContendedPaths calls snapws.v1.StorageService.ListContendedPaths.
 func (c *storageServiceClient) ListContendedPaths(ctx context.Context, req *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
 	response, err := c.listContendedPaths.CallUnary(ctx, connect.NewRequest(req))
@@ -330,9 +514,54 @@ func (c *storageServiceClient) ListContendedPaths(ctx context.Context, req *pb.L
 	return nil, err
 }
 
+// ReportInstance calls snapws.v1.StorageService.ReportInstance.
+func (c *storageServiceClient) ReportInstance(ctx context.Context, req *pb.ReportInstanceRequest) (*pb.ReportInstanceResponse, error) {
+	response, err := c.reportInstance.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetNodeStatus calls snapws.v1.StorageService.GetNodeStatus.
 func (c *storageServiceClient) GetNodeStatus(ctx context.Context, req *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	response, err := c.getNodeStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListUsage calls snapws.v1.StorageService.ListUsage.
+func (c *storageServiceClient) ListUsage(ctx context.Context, req *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
+	response, err := c.listUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlanPurge calls snapws.v1.StorageService.PlanPurge.
+func (c *storageServiceClient) PlanPurge(ctx context.Context, req *pb.PurgeRequest) (*pb.PurgePlan, error) {
+	response, err := c.planPurge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListContentHolders calls snapws.v1.StorageService.ListContentHolders.
+func (c *storageServiceClient) ListContentHolders(ctx context.Context, req *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error) {
+	response, err := c.listContentHolders.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPurges calls snapws.v1.StorageService.ListPurges.
+func (c *storageServiceClient) ListPurges(ctx context.Context, req *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
+	response, err := c.listPurges.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -375,6 +604,15 @@ func (c *storageServiceClient) RemoveMember(ctx context.Context, req *pb.RemoveM
 	return nil, err
 }
 
+// Revoke calls snapws.v1.StorageService.Revoke.
+func (c *storageServiceClient) Revoke(ctx context.Context, req *pb.RevokeIdentity) (*pb.RevokeResponse, error) {
+	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StorageServiceHandler is an implementation of the snapws.v1.StorageService service.
 type StorageServiceHandler interface {
 	// Leader only. A refusal by apply is a Result with an error, not an RPC error.
@@ -387,19 +625,40 @@ type StorageServiceHandler interface {
 	ListWorkspaces(context.Context, *pb.ListWorkspacesRequest) (*pb.ListWorkspacesResponse, error)
 	ReadLog(context.Context, *pb.ReadLogRequest) (*pb.ReadLogResponse, error)
 	ReadManifest(context.Context, *pb.ReadManifestRequest, *connect.ServerStream[pb.ManifestPage]) error
+	// Since version 2.
+	ReadManifestPart(context.Context, *pb.ReadManifestPartRequest, *connect.ServerStream[pb.PackedEntries]) error
+	// Since version 2. Leader only. Waits for a short time if no generation follows after_generation.
+	PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error)
+	// Since version 2.
+	ReadPath(context.Context, *pb.ReadPathRequest, *connect.ServerStream[pb.ReadPathResponse]) error
 	ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error)
+	// Since version 2. Linearizable.
+	ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	// Since version 2, like FindCommittedChanges.
+	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
+	FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error)
 	// Leader only. The paths with the most conflicts in its memory.
 	ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error)
+	// Since version 2. Leader only. An executor repeats it every 5 s, and learns whether another uses its identity.
+	ReportInstance(context.Context, *pb.ReportInstanceRequest) (*pb.ReportInstanceResponse, error)
 	// Answered from this node's own view, also without a quorum.
 	GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error)
+	// Since version 2, like the next three.
+	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
+	PlanPurge(context.Context, *pb.PurgeRequest) (*pb.PurgePlan, error)
+	// The response has only remaining.
+	ListContentHolders(context.Context, *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error)
+	ListPurges(context.Context, *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error)
 	Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error)
 	Verify(context.Context, *pb.VerifyRequest) (*pb.VerifyResponse, error)
 	// Leader only, and only with a storage node's certificate. A call starts a change, which
 	// continues without the caller. Repeating the call reports its progress.
 	AddMember(context.Context, *pb.AddMemberRequest) (*pb.MembershipProgress, error)
 	RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.MembershipProgress, error)
+	// Since version 2. Leader only, and only with a storage node's certificate. It returns once the running nodes refuse the identity.
+	Revoke(context.Context, *pb.RevokeIdentity) (*pb.RevokeResponse, error)
 }
 
 // NewStorageServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -451,10 +710,34 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("ReadManifest")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceReadManifestPartHandler := connect.NewServerStreamHandlerSimple(
+		StorageServiceReadManifestPartProcedure,
+		svc.ReadManifestPart,
+		connect.WithSchema(storageServiceMethods.ByName("ReadManifestPart")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServicePollChangesHandler := connect.NewUnaryHandlerSimple(
+		StorageServicePollChangesProcedure,
+		svc.PollChanges,
+		connect.WithSchema(storageServiceMethods.ByName("PollChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceReadPathHandler := connect.NewServerStreamHandlerSimple(
+		StorageServiceReadPathProcedure,
+		svc.ReadPath,
+		connect.WithSchema(storageServiceMethods.ByName("ReadPath")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceReadEntriesHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceReadEntriesProcedure,
 		svc.ReadEntries,
 		connect.WithSchema(storageServiceMethods.ByName("ReadEntries")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceReadHeadHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceReadHeadProcedure,
+		svc.ReadHead,
+		connect.WithSchema(storageServiceMethods.ByName("ReadHead")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storageServiceLookupRequestHandler := connect.NewUnaryHandlerSimple(
@@ -469,16 +752,58 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("ListOpenMounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceListCheckpointsHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListCheckpointsProcedure,
+		svc.ListCheckpoints,
+		connect.WithSchema(storageServiceMethods.ByName("ListCheckpoints")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceFindCommittedChangesHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceFindCommittedChangesProcedure,
+		svc.FindCommittedChanges,
+		connect.WithSchema(storageServiceMethods.ByName("FindCommittedChanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceListContendedPathsHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceListContendedPathsProcedure,
 		svc.ListContendedPaths,
 		connect.WithSchema(storageServiceMethods.ByName("ListContendedPaths")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceReportInstanceHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceReportInstanceProcedure,
+		svc.ReportInstance,
+		connect.WithSchema(storageServiceMethods.ByName("ReportInstance")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceGetNodeStatusHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceGetNodeStatusProcedure,
 		svc.GetNodeStatus,
 		connect.WithSchema(storageServiceMethods.ByName("GetNodeStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListUsageHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListUsageProcedure,
+		svc.ListUsage,
+		connect.WithSchema(storageServiceMethods.ByName("ListUsage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServicePlanPurgeHandler := connect.NewUnaryHandlerSimple(
+		StorageServicePlanPurgeProcedure,
+		svc.PlanPurge,
+		connect.WithSchema(storageServiceMethods.ByName("PlanPurge")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListContentHoldersHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListContentHoldersProcedure,
+		svc.ListContentHolders,
+		connect.WithSchema(storageServiceMethods.ByName("ListContentHolders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storageServiceListPurgesHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListPurgesProcedure,
+		svc.ListPurges,
+		connect.WithSchema(storageServiceMethods.ByName("ListPurges")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storageServiceCollectHandler := connect.NewUnaryHandlerSimple(
@@ -505,6 +830,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceRevokeHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(storageServiceMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/snapws.v1.StorageService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StorageServiceProposeProcedure:
@@ -521,16 +852,38 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceReadLogHandler.ServeHTTP(w, r)
 		case StorageServiceReadManifestProcedure:
 			storageServiceReadManifestHandler.ServeHTTP(w, r)
+		case StorageServiceReadManifestPartProcedure:
+			storageServiceReadManifestPartHandler.ServeHTTP(w, r)
+		case StorageServicePollChangesProcedure:
+			storageServicePollChangesHandler.ServeHTTP(w, r)
+		case StorageServiceReadPathProcedure:
+			storageServiceReadPathHandler.ServeHTTP(w, r)
 		case StorageServiceReadEntriesProcedure:
 			storageServiceReadEntriesHandler.ServeHTTP(w, r)
+		case StorageServiceReadHeadProcedure:
+			storageServiceReadHeadHandler.ServeHTTP(w, r)
 		case StorageServiceLookupRequestProcedure:
 			storageServiceLookupRequestHandler.ServeHTTP(w, r)
 		case StorageServiceListOpenMountsProcedure:
 			storageServiceListOpenMountsHandler.ServeHTTP(w, r)
+		case StorageServiceListCheckpointsProcedure:
+			storageServiceListCheckpointsHandler.ServeHTTP(w, r)
+		case StorageServiceFindCommittedChangesProcedure:
+			storageServiceFindCommittedChangesHandler.ServeHTTP(w, r)
 		case StorageServiceListContendedPathsProcedure:
 			storageServiceListContendedPathsHandler.ServeHTTP(w, r)
+		case StorageServiceReportInstanceProcedure:
+			storageServiceReportInstanceHandler.ServeHTTP(w, r)
 		case StorageServiceGetNodeStatusProcedure:
 			storageServiceGetNodeStatusHandler.ServeHTTP(w, r)
+		case StorageServiceListUsageProcedure:
+			storageServiceListUsageHandler.ServeHTTP(w, r)
+		case StorageServicePlanPurgeProcedure:
+			storageServicePlanPurgeHandler.ServeHTTP(w, r)
+		case StorageServiceListContentHoldersProcedure:
+			storageServiceListContentHoldersHandler.ServeHTTP(w, r)
+		case StorageServiceListPurgesProcedure:
+			storageServiceListPurgesHandler.ServeHTTP(w, r)
 		case StorageServiceCollectProcedure:
 			storageServiceCollectHandler.ServeHTTP(w, r)
 		case StorageServiceVerifyProcedure:
@@ -539,6 +892,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceAddMemberHandler.ServeHTTP(w, r)
 		case StorageServiceRemoveMemberProcedure:
 			storageServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case StorageServiceRevokeProcedure:
+			storageServiceRevokeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -576,8 +931,24 @@ func (UnimplementedStorageServiceHandler) ReadManifest(context.Context, *pb.Read
 	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadManifest is not implemented"))
 }
 
+func (UnimplementedStorageServiceHandler) ReadManifestPart(context.Context, *pb.ReadManifestPartRequest, *connect.ServerStream[pb.PackedEntries]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadManifestPart is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) PollChanges(context.Context, *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.PollChanges is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ReadPath(context.Context, *pb.ReadPathRequest, *connect.ServerStream[pb.ReadPathResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadPath is not implemented"))
+}
+
 func (UnimplementedStorageServiceHandler) ReadEntries(context.Context, *pb.ReadEntriesRequest) (*pb.ReadEntriesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadEntries is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReadHead is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {
@@ -588,12 +959,40 @@ func (UnimplementedStorageServiceHandler) ListOpenMounts(context.Context, *pb.Li
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListOpenMounts is not implemented"))
 }
 
+func (UnimplementedStorageServiceHandler) ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListCheckpoints is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.FindCommittedChanges is not implemented"))
+}
+
 func (UnimplementedStorageServiceHandler) ListContendedPaths(context.Context, *pb.ListContendedPathsRequest) (*pb.ListContendedPathsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListContendedPaths is not implemented"))
 }
 
+func (UnimplementedStorageServiceHandler) ReportInstance(context.Context, *pb.ReportInstanceRequest) (*pb.ReportInstanceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ReportInstance is not implemented"))
+}
+
 func (UnimplementedStorageServiceHandler) GetNodeStatus(context.Context, *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.GetNodeStatus is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListUsage is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) PlanPurge(context.Context, *pb.PurgeRequest) (*pb.PurgePlan, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.PlanPurge is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListContentHolders(context.Context, *pb.ListContentHoldersRequest) (*pb.PurgeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListContentHolders is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListPurges(context.Context, *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListPurges is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) Collect(context.Context, *pb.CollectRequest) (*pb.CollectResponse, error) {
@@ -610,4 +1009,8 @@ func (UnimplementedStorageServiceHandler) AddMember(context.Context, *pb.AddMemb
 
 func (UnimplementedStorageServiceHandler) RemoveMember(context.Context, *pb.RemoveMemberRequest) (*pb.MembershipProgress, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) Revoke(context.Context, *pb.RevokeIdentity) (*pb.RevokeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.Revoke is not implemented"))
 }

@@ -1,14 +1,16 @@
 """The asyncio client."""
 
 import asyncio
+import contextlib
+import functools
 import inspect
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
 
+from . import _checkpoints, _files, _maintenance, _purge, _rerun, _watch
 from . import _operations as operations
-from . import _rerun
-from ._base import MAX_WAIT_SECONDS, BaseClient, BaseMount, copy_documentation
-from ._protocol import Operation, StrPath, Wait, Work, execute
+from ._base import BaseClient, BaseMount, copy_documentation
+from ._protocol import MAX_WAIT_SECONDS, Operation, Stream, StrPath, Wait, Work, execute
 from .results import MountInfo
 
 P = ParamSpec("P")
@@ -18,15 +20,22 @@ T = TypeVar("T")
 class PendingMount:
     """The result of AsyncClient.mount, for use with either await or async with."""
 
-    def __init__(self, client: "AsyncClient", operation: Operation[MountInfo]) -> None:
+    def __init__(self, client: "AsyncClient", operation: "functools.partial[Operation[MountInfo]]") -> None:
         self._client, self._operation = client, operation
 
+    async def _create(self, **options: object) -> "AsyncMount":
+        needs_ttl = (self._operation.keywords | options).get("ttl") is None
+        return AsyncMount(self._client, await self._client._execute(self._operation(**options)), needs_ttl=needs_ttl)
+
     def __await__(self) -> Generator[Any, None, "AsyncMount"]:
-        return self.__aenter__().__await__()
+        return self._create().__await__()
 
     async def __aenter__(self) -> "AsyncMount":
-        self._mount = AsyncMount(self._client, await self._client._execute(self._operation))
-        return self._mount
+        # Sending the TTL saves a call. A repeat of a request_id must send what the first call did.
+        options = self._operation.keywords
+        is_default = options.get("ttl") is None and not options.get("request_id")
+        self._mount = await (self._create(ttl=operations.DEFAULT_TTL) if is_default else self._create())
+        return await self._mount.__aenter__()
 
     async def __aexit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         await self._mount.__aexit__(error_type, error, traceback)
@@ -66,7 +75,7 @@ def _expose_mount(
     operation: Callable[P, Operation[MountInfo]],
 ) -> Callable[Concatenate["AsyncClient", P], PendingMount]:
     def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> PendingMount:
-        return PendingMount(client, operation(*args, **kwargs))
+        return PendingMount(client, functools.partial(operation, *args, **kwargs))
 
     return copy_documentation(operation, method)
 
@@ -81,7 +90,10 @@ def _bind(
 
 
 class AsyncClient(BaseClient):
-    """Client for asyncio. A cancelled operation that changes something has an unknown outcome."""
+    """Client for asyncio. A cancelled operation that changes something has an unknown outcome.
+
+    A cancelled mount, async with block or run leaves no mount without changes, and names any other in kept_path.
+    """
 
     async def close(self) -> None:
         """Do nothing: no connection outlives its call. Mounts are not affected."""
@@ -106,12 +118,27 @@ class AsyncClient(BaseClient):
             except BaseException as error:
                 resume, outcome = steps.throw, error
 
+    async def watch(
+        self, workspace: str, *, after: int | None = None, path: StrPath = ""
+    ) -> AsyncGenerator[_watch.WatchEvent, None]:
+        """Like Client.watch, for use with async for."""
+        with contextlib.closing(Stream(self._settings, _watch.build_call(workspace, after, path))) as stream:
+            while message := await self._execute(stream.receive()):
+                yield _watch.decode_event(message)
+
     mount = _expose_mount(operations.mount)
     create = _expose(operations.create)
+    compare_source = _expose(operations.compare_source)
+    list_protected_paths = _expose(operations.list_protected_paths)
     fork = _expose(operations.fork)
     list_workspaces = _expose(operations.list_workspaces)
+    list_deleted_workspaces = _expose(operations.list_deleted_workspaces)
     delete = _expose(operations.delete)
     undelete = _expose(operations.undelete)
+    delete_and_purge = _expose(_purge.delete_and_purge)
+    purge = _expose(_purge.purge)
+    list_usage = _expose(_purge.list_usage)
+    set_max_bytes = _expose(_purge.set_max_bytes)
     get_rules = _expose(operations.get_rules)
     set_rules = _expose(operations.set_rules)
     list_mounts = _expose(operations.list_mounts)
@@ -121,7 +148,13 @@ class AsyncClient(BaseClient):
     unmount = _expose(operations.unmount)
     read_log = _expose(operations.read_log)
     diff = _expose(operations.diff)
+    read_patch = _expose(_files.read_patch)
+    list_files = _expose(_files.list_files)
+    read_file = _expose(_files.read_file)
+    put = _expose(_files.put)
+    create_from_tar = _expose(_files.create_from_tar)
     restore = _expose(operations.restore)
+    restore_with_result = _expose(operations.restore_with_result)
     tag = _expose(operations.tag)
     delete_tag = _expose(operations.delete_tag)
     export = _expose(operations.export)
@@ -132,27 +165,34 @@ class AsyncClient(BaseClient):
     get_cluster_status = _expose(operations.get_cluster_status)
     run = _expose(_rerun.run)
     reserve = _expose(operations.reserve)
-    drain = _expose(operations.drain)
-    cancel_drain = _expose(operations.cancel_drain)
-    cleanup = _expose(operations.cleanup)
+    drain = _expose(_maintenance.drain)
+    drain_with_checkpoints = _expose(_checkpoints.drain_with_checkpoints)
+    checkpoint = _expose(_checkpoints.checkpoint)
+    list_checkpoints = _expose(_checkpoints.list_checkpoints)
+    delete_checkpoint = _expose(_checkpoints.delete_checkpoint)
+    renew = _expose(operations.renew)
+    cancel_drain = _expose(_maintenance.cancel_drain)
+    cleanup = _expose(_maintenance.cleanup)
     list_open_mounts = _expose(operations.list_open_mounts)
     list_contended_paths = _expose(operations.list_contended_paths)
 
 
 class AsyncMount(BaseMount):
-    """A private snapshot. An async with block unmounts it at its end, and never commits or discards changes."""
+    """A private snapshot. An async with block renews its TTL and unmounts it, and never commits or discards changes."""
 
-    def __init__(self, client: AsyncClient, info: MountInfo) -> None:
-        super().__init__(info)
+    def __init__(self, client: AsyncClient, info: MountInfo, *, needs_ttl: bool = True) -> None:
+        super().__init__(info, needs_ttl=needs_ttl)
         self._client = client
 
     async def __aenter__(self) -> Self:
+        await self._client._execute(self._enter_scope())
         return self
 
     async def __aexit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        with self._report_kept_mount(error):
-            await self.unmount()
+        await self._client._execute(self._scope.exit(error))
 
+    checkpoint = _bind(_checkpoints.checkpoint)
+    renew = _bind(operations.renew)
     get_status = _bind(operations.get_status)
     commit = _bind(operations.commit)
     rebase = _bind(operations.rebase)

@@ -1,20 +1,16 @@
 """What the blocking and the asyncio client have in common."""
 
-import contextlib
 import copy
 import dataclasses
 import inspect
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from ._protocol import Settings, StrPath, find_socket
-from .errors import NotFoundError, SnapwsError, note_kept_mount
+from ._protocol import Operation, Settings, StrPath, find_socket
+from ._scope import Scope
 from .results import MountInfo, Progress
-
-MAX_WAIT_SECONDS = 3600.0
-"""Bounds one wait, since neither poll nor an event loop takes an infinite number."""
 
 Method = TypeVar("Method", bound=Callable[..., Any])
 
@@ -48,7 +44,8 @@ class BaseClient:
 
 
 class BaseMount:
-    def __init__(self, info: MountInfo) -> None:
+    def __init__(self, info: MountInfo, *, needs_ttl: bool = True) -> None:
+        self._needs_ttl = needs_ttl
         self.info = info
         """The mount as it was created. After a rebase, get_status has the current generation."""
 
@@ -63,14 +60,7 @@ class BaseMount:
     def __fspath__(self) -> str:
         return str(self.path)
 
-    @contextlib.contextmanager
-    def _report_kept_mount(self, pending_error: BaseException | None) -> Iterator[None]:
-        """Wrap the unmount at the end of a with block, so that its failure does not hide the block's own error."""
-        try:
-            yield
-        except NotFoundError:
-            pass  # The block unmounted it.
-        except SnapwsError as error:
-            note_kept_mount(pending_error or error, self.path)
-            if pending_error is None:
-                raise
+    def _enter_scope(self) -> Operation[None]:
+        self._scope = Scope(self.info)
+        yield from self._scope.enter(needs_ttl=self._needs_ttl)
+        self.info = self._scope.info

@@ -1,6 +1,9 @@
 """Every operation of the API, written once. The clients expose each as a method."""
 
 import base64
+import contextlib
+import errno
+import io
 import os
 import tempfile
 import uuid
@@ -8,15 +11,27 @@ from collections.abc import Iterable, Mapping
 from dataclasses import asdict
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import BinaryIO, Literal, TypeAlias
+from typing import BinaryIO, Literal, TypeAlias, get_args
 
 from . import results
-from ._protocol import Call, Message, Operation, Reservation, StrPath, Wait
-from .errors import BusyError, InvalidArgumentError, SnapwsError, UnavailableError
+from ._protocol import (
+    Call,
+    Duration,
+    Message,
+    Operation,
+    Reservation,
+    Shielded,
+    StrPath,
+    UnimplementedCallError,
+    encode_duration,
+)
+from .errors import InvalidArgumentError, OutcomeUnknownError, SnapwsError, UnavailableError, note_kept_mount
 
 MergeMode: TypeAlias = Literal["text", "union"]
+Expiry: TypeAlias = Literal["checkpoint", "discard"]
 _MERGE_MODES = {None: "MERGE_MODE_NONE", "text": "MERGE_MODE_TEXT", "union": "MERGE_MODE_UNION"}
-_DRAIN_POLL_SECONDS = 0.25
+DEFAULT_TTL = timedelta(hours=1)
+"""That of a with block and of a run. An executor of the previous release may ignore it."""
 
 
 def _encode_path(path: StrPath) -> str:
@@ -62,7 +77,8 @@ def _get_changes(message: Message) -> list[results.Change]:
 
 
 def _decode_created(message: Message) -> results.CreateResult:
-    return results.CreateResult(message["workspace"], _get_generation(message), _get_skipped(message))
+    replayed = message.get("replayed", False)
+    return results.CreateResult(message["workspace"], _get_generation(message), _get_skipped(message), replayed)
 
 
 def _decode_mount(message: Message) -> results.MountInfo:
@@ -76,6 +92,14 @@ def _decode_mount(message: Message) -> results.MountInfo:
         problem=message.get("problem", ""),
         missing_bytes=int(message.get("missingBytes", 0)),
         mounted_time=_get_time(message, "mountedNs"),
+        mount_socket=Path(_get_path(message, "mountSocket")) if message.get("mountSocket") else None,
+        replayed=message.get("replayed", False),
+        complete=not message.get("incomplete", False),
+        size_limit=int(message.get("sizeLimit", 0)),
+        timings=message.get("timings", {}),
+        cgroup=Path(_get_path(message, "cgroup")) if message.get("cgroup") else None,
+        checkpoint=message.get("checkpoint", ""),
+        ttl=timedelta(microseconds=int(message["ttlNs"]) / 1000) if "ttlNs" in message else None,
     )
 
 
@@ -91,6 +115,7 @@ def _decode_generation(message: Message) -> results.Generation:
         tags=message.get("tags", []),
         entry_count=int(message.get("entryCount", 0)),
         total_bytes=int(message.get("totalBytes", 0)),
+        labels=message.get("labels", {}),
     )
 
 
@@ -117,7 +142,13 @@ def _decode_open_mount(message: Message) -> results.OpenMount:
 
 
 def _decode_rules(message: Message) -> results.PathRules:
-    return results.PathRules(message.get("atomic", []), message.get("regenerable", []), message.get("exclude", []))
+    return results.PathRules(
+        atomic=message.get("atomic", []),
+        regenerable=message.get("regenerable", []),
+        exclude=message.get("exclude", []),
+        merge=[results.MergeRule(rule["glob"], rule["mode"]) for rule in message.get("merge", [])],
+        max_bytes=int(message.get("maxBytes", 0)),
+    )
 
 
 def create(workspace: str, *, source: StrPath | None = None, request_id: str = "") -> Operation[results.CreateResult]:
@@ -128,6 +159,22 @@ def create(workspace: str, *, source: StrPath | None = None, request_id: str = "
     return _decode_created((yield Call("Create", message, is_mutation=True)))
 
 
+def compare_source(workspace: str, source: StrPath) -> Operation[results.Comparison]:
+    """Report whether workspace has the content of the directory source, or was created with it. Times are ignored."""
+    response = yield Call("CompareSource", {"workspace": workspace, "sourceDirectory": _encode_directory(source)})
+    return results.Comparison(_get_generation(response), _get_path(response, "differentPath"))
+
+
+def list_protected_paths() -> Operation[results.ProtectedPaths]:
+    """List what a sandbox must hide from a run, beside the executor's socket."""
+    response = yield Call("ListProtectedPaths", {})
+    directories, sockets = (
+        [Path(os.fsdecode(base64.b64decode(path))) for path in response.get(key, [])]
+        for key in ("directories", "sockets")
+    )
+    return results.ProtectedPaths(directories, sockets)
+
+
 def mount(
     workspace: str,
     directory: StrPath | None = None,
@@ -135,15 +182,32 @@ def mount(
     generation: int = 0,
     read_only: bool = False,
     lazy: bool = False,
+    complete: bool = False,
+    size_limit: int = 0,
     owner: tuple[int, int] | None = None,
     labels: Mapping[str, str] | None = None,
+    mount_socket: StrPath | None = None,
+    cgroup: StrPath | None = None,
+    checkpoint: str = "",
+    ttl: Duration | None = None,
+    on_expiry: Expiry = "checkpoint",
     request_id: str = "",
 ) -> Operation[results.MountInfo]:
     """Mount a private snapshot of a generation (0 for the newest).
 
     directory must be absent or empty, and defaults to a new one in the temporary directory.
+    Content that the cache lacks arrives on demand, which lazy also means. complete waits for all of it.
+    Writes beyond size_limit bytes fail with ENOSPC. 0 is the executor's default.
     owner is the UID and GID of the files, and defaults to the caller.
+    mount_socket is where to create a socket for the run, which serves only this mount and its workspace.
+    cgroup is the directory of the run's cgroup, which a live rebase and allow_open_files freeze for an instant.
+    checkpoint is the ID of one to resume. The mount has its generation and its uncommitted changes.
+    ttl ends the mount once it has not been renewed for that long and is unused, and on_expiry says what becomes
+    of its changes. A with block renews it, and makes it an hour by default. 0 is none.
+    A cancelled call removes its mount, or else names it in the exception's kept_path.
     """
+    if on_expiry not in get_args(Expiry):
+        raise InvalidArgumentError(f"on_expiry is {on_expiry!r}, expected 'checkpoint' or 'discard'")
     if directory is None:
         # A repeat with the same request_id must name the same directory.
         name = uuid.uuid5(uuid.NAMESPACE_URL, ascii((workspace, request_id))) if request_id else uuid.uuid4()
@@ -154,11 +218,56 @@ def mount(
         "generation": generation,
         "readOnly": read_only,
         "lazy": lazy,
+        "complete": complete,
+        "sizeLimit": size_limit,
         "owner": owner and {"uid": owner[0], "gid": owner[1]},
         "labels": dict(labels or {}),
+        "mountSocket": "" if mount_socket is None else _encode_directory(mount_socket),
         "requestKey": request_id,
     }
-    return _decode_mount((yield Call("Mount", message, is_mutation=True)))
+    if cgroup is not None:
+        message["cgroup"] = _encode_directory(cgroup)
+    message |= {"checkpoint": checkpoint, "ttlNs": encode_duration(ttl), "discardsOnExpiry": on_expiry == "discard"}
+    info = _decode_mount((yield from _send_mount(Call("Mount", message, is_mutation=True))))
+    if info.checkpoint != checkpoint or (ttl and ttl is not DEFAULT_TTL and info.ttl is None and not info.replayed):
+        yield from unmount(info.path)
+        raise InvalidArgumentError("the executor is of a release that has neither checkpoints nor TTLs")
+    if size_limit and not info.size_limit:
+        yield from unmount(info.path)
+        raise InvalidArgumentError("the executor is of a release that has no size limits")
+    if cgroup is not None and info.cgroup is None:
+        yield from unmount(info.path)
+        raise InvalidArgumentError("the executor is of a release that cannot freeze a cgroup")
+    return info
+
+
+def _send_mount(call: Call) -> Operation[Message]:
+    try:
+        response: Message = yield call
+        return response
+    except GeneratorExit:
+        raise
+    except BaseException as error:
+        if not isinstance(error, SnapwsError) or isinstance(error, OutcomeUnknownError):
+            yield Shielded(_cancel_mount(call, error), error, is_bounded=True)
+        raise
+
+
+def _cancel_mount(call: Call, error: BaseException) -> Operation[None]:
+    path = _get_path(call.message, "directory")
+    try:
+        yield Call("CancelMount", {"directory": call.message["directory"], "requestId": call.request_id})
+    except SnapwsError:
+        note_kept_mount(error, Path(path))
+        return
+    if isinstance(error, OutcomeUnknownError) and not call.message["requestKey"]:  # Else an earlier call may have it.
+        raise UnavailableError(f"nothing is mounted at {path!r}: {error}") from error
+
+
+def renew(directory: StrPath, *, ttl: Duration | None = None) -> Operation[results.MountInfo]:
+    """Restart the mount's TTL. ttl replaces it, and 0 removes it."""
+    request = {"directory": _encode_directory(directory), "ttlNs": None if ttl is None else encode_duration(ttl)}
+    return _decode_mount((yield Call("Renew", request)))
 
 
 def get_status(directory: StrPath) -> Operation[results.Status]:
@@ -174,6 +283,7 @@ def commit(
     *,
     author: str = "",
     merge: MergeMode | None = None,
+    paths: Iterable[StrPath] | None = None,
     require_unchanged: Iterable[StrPath] = (),
     require_head: bool = False,
     allow_open_files: bool = False,
@@ -184,7 +294,8 @@ def commit(
 ) -> Operation[results.CommitResult]:
     """Save the mount's changes as a new generation. After any error the mount keeps them.
 
-    reservation is the turn that the commit uses. provisional keeps a refusal from becoming
+    paths limits the commit to the changes at or below them, with the directories and atomic groups that they need.
+    reservation is the one that the commit uses. provisional keeps a refusal from becoming
     the result of request_id, for a caller that will run again.
     """
     request = {
@@ -199,8 +310,21 @@ def commit(
         "reservationId": reservation.reservation_id if reservation else "",
         "provisional": provisional,
         "requestKey": request_id,
+        "canAcknowledge": True,
     }
-    response = yield Call("Commit", request, is_mutation=True)
+    if paths is not None:
+        request["paths"] = _encode_paths(paths)
+        if not request["paths"]:
+            raise InvalidArgumentError("paths is empty; pass None to commit every change")
+    response = yield Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
+    if response.get("needsAcknowledgement"):
+        # The fork exists in any case. After a failure, the next commit returns its result again.
+        with contextlib.suppress(SnapwsError):
+            yield Call("AcknowledgeFork", {"directory": request["directory"], "fork": response["workspace"]})
+    return _decode_commit(response)
+
+
+def _decode_commit(response: Message) -> results.CommitResult:
     return results.CommitResult(
         workspace=response.get("workspace", ""),
         generation=_get_generation(response),
@@ -208,18 +332,41 @@ def commit(
         attempts=response.get("attempts", 0),
         skipped=_get_skipped(response),
         replayed=response.get("replayed", False),
+        timings=response.get("timings", {}),
     )
 
 
+def look_up_run(workspace: str, request_id: str, to_fork: str) -> Operation[results.RunResult | None]:
+    """Return the result of a run whose request_id an earlier commit has used, else None."""
+    try:
+        response = yield Call("LookupCommit", {"workspace": workspace, "requestKey": request_id, "toFork": to_fork})
+    except UnimplementedCallError:
+        return None  # With an older executor, only the commit finds the first result.
+    if not (generation := _get_generation(response)):
+        return None
+    changed = not response.get("isUnchanged", False)
+    return results.RunResult(int(response.get("baseGeneration", 0)), generation, changed, 0, 0, [], None, replayed=True)
+
+
 def rebase(
-    directory: StrPath, *, merge: MergeMode | None = None, ours: Iterable[StrPath] = (), theirs: Iterable[StrPath] = ()
+    directory: StrPath,
+    *,
+    merge: MergeMode | None = None,
+    ours: Iterable[StrPath] = (),
+    theirs: Iterable[StrPath] = (),
+    live: bool = False,
 ) -> Operation[results.RebaseResult]:
-    """Move the mount to the newest generation, keeping its changes. After ConflictError nothing has changed."""
+    """Move the mount to the newest generation, keeping its changes. After ConflictError nothing has changed.
+
+    live rebases in place, while processes use the mount. It needs the mount's cgroup, and raises BusyError
+    if a path that it must change is open, mapped or a working directory that would vanish.
+    """
     request = {
         "directory": _encode_directory(directory),
         "merge": _encode_merge(merge),
         "ours": _encode_paths(ours),
         "theirs": _encode_paths(theirs),
+        "live": live,
     }
     response = yield Call("Rebase", request, is_mutation=True)
     return results.RebaseResult(_get_generation(response), _get_skipped(response))
@@ -236,14 +383,37 @@ def list_mounts() -> Operation[list[results.MountInfo]]:
     return [_decode_mount(item) for item in response.get("mounts", [])]
 
 
-def list_workspaces() -> Operation[list[results.Workspace]]:
-    """List the cluster's workspaces, sorted by name."""
-    workspaces: list[results.Workspace] = []
+def list_workspaces(*, prefix: str = "") -> Operation[list[results.Workspace]]:
+    """List the cluster's workspaces whose names start with prefix, sorted by name."""
+    items: list[Message] = []
     while True:
-        response = yield Call("ListWorkspaces", {"after": workspaces[-1].name if workspaces else ""})
-        workspaces += [results.Workspace(i["name"], _get_generation(i)) for i in response.get("workspaces", [])]
+        response = yield Call("ListWorkspaces", {"after": items[-1]["name"] if items else "", "prefix": prefix})
+        items += response.get("workspaces", [])
         if not response.get("more"):
-            return workspaces
+            break
+    return [
+        results.Workspace(i["name"], _get_generation(i), _get_time(i, "expiresNs") if "expiresNs" in i else None)
+        for i in items
+        if i["name"].startswith(prefix)  # The previous release ignores prefix.
+    ]
+
+
+def list_deleted_workspaces() -> Operation[list[results.DeletedWorkspace]]:
+    """List the workspaces that undelete can recover, sorted by name and then oldest first."""
+    items: list[Message] = []
+    while True:
+        response = yield Call("ListWorkspaces", {"deleted": True, "afterId": items[-1]["id"] if items else ""})
+        items += response.get("workspaces", [])
+        if not all(item.get("deleted") for item in items):
+            raise UnimplementedCallError("the executor cannot list deleted workspaces; upgrade it")
+        if not response.get("more"):
+            break
+    return [
+        results.DeletedWorkspace(
+            item["name"], base64.b64decode(item["id"]).hex(), _get_generation(item), _get_time(item, "deletedNs")
+        )
+        for item in sorted(items, key=lambda item: (item["name"], int(item["deletedNs"])))
+    ]
 
 
 def read_log(workspace: str, *, limit: int = 0, path: StrPath = "") -> Operation[list[results.Generation]]:
@@ -264,16 +434,33 @@ def diff(workspace: str, from_generation: int, to_generation: int) -> Operation[
     return _get_changes((yield Call("Diff", request)))
 
 
-def fork(source: str, workspace: str, *, generation: int = 0, request_id: str = "") -> Operation[results.CreateResult]:
-    """Create workspace from a generation (0 for the newest) of source. No file data is copied."""
+def fork(
+    source: str, workspace: str, *, generation: int = 0, ttl: Duration | None = None, request_id: str = ""
+) -> Operation[results.CreateResult]:
+    """Create workspace from a generation (0 for the newest) of source. No file data is copied.
+
+    With ttl, the fork is deleted after that duration, or once its last mount has ended.
+    """
     request = {"source": source, "workspace": workspace, "generation": generation, "requestKey": request_id}
-    return _decode_created((yield Call("Fork", request, is_mutation=True)))
+    response = yield Call("Fork", request | {"ttlNs": encode_duration(ttl)}, is_mutation=True)
+    if ttl and "expiresNs" not in response:
+        raise InvalidArgumentError(
+            f"fork {workspace!r} exists without a TTL: the executor is of a release that has none, "
+            "or request_id was first used without one"
+        )
+    return _decode_created(response)
 
 
 def restore(workspace: str, generation: int, *, request_id: str = "") -> Operation[int]:
     """Commit a new generation with the content of an earlier one, and return its number."""
+    return (yield from restore_with_result(workspace, generation, request_id=request_id)).generation
+
+
+def restore_with_result(workspace: str, generation: int, *, request_id: str = "") -> Operation[results.RestoreResult]:
+    """Like restore, for a caller that must recognize a repeat."""
     request = {"workspace": workspace, "generation": generation, "requestKey": request_id}
-    return _get_generation((yield Call("Restore", request, is_mutation=True)))
+    response = yield Call("Restore", request, is_mutation=True)
+    return results.RestoreResult(_get_generation(response), response.get("replayed", False))
 
 
 def tag(workspace: str, name: str, *, generation: int = 0) -> Operation[int]:
@@ -293,9 +480,13 @@ def delete(workspace: str) -> Operation[None]:
     yield Call("Delete", {"workspace": workspace}, is_mutation=True)
 
 
-def undelete(workspace: str) -> Operation[None]:
-    """Recover a deleted workspace."""
-    yield Call("Undelete", {"workspace": workspace}, is_mutation=True)
+def undelete(workspace: str, *, workspace_id: str = "", new_name: str = "") -> Operation[None]:
+    """Recover the deleted workspace that has workspace_id, by default the one of this name that was deleted last."""
+    try:
+        encoded_id = base64.b64encode(bytes.fromhex(workspace_id)).decode()
+    except ValueError as error:
+        raise InvalidArgumentError(f"workspace_id is {workspace_id!r}, expected hexadecimal digits") from error
+    yield Call("Undelete", {"workspace": workspace, "workspaceId": encoded_id, "newName": new_name}, is_mutation=True)
 
 
 def get_rules(workspace: str) -> Operation[results.PathRules]:
@@ -308,10 +499,24 @@ def set_rules(workspace: str, rules: results.PathRules) -> Operation[results.Pat
     return _decode_rules((yield Call("Configure", {"workspace": workspace, "rules": asdict(rules)}, is_mutation=True)))
 
 
-def export(workspace: str, output: BinaryIO, *, generation: int = 0) -> Operation[None]:
-    """Write a generation (0 for the newest) to output as a tar stream. After an error the stream is incomplete."""
-    request = {"workspace": workspace, "generation": generation}
-    yield Call("Export", request, receive=lambda message: output.write(base64.b64decode(message.get("data", ""))))
+def _write_all(output: BinaryIO, data: bytes) -> None:
+    """Repeat a short write, which an unbuffered file, pipe or socket can make."""
+    while data:
+        count: int | None = output.write(data)
+        if count is None and not isinstance(output, io.RawIOBase):
+            return  # Many file-like objects write everything and return nothing.
+        if not count:
+            raise BlockingIOError(errno.EAGAIN, "output accepted no bytes; export needs a blocking stream")
+        data = data[count:]
+
+
+def export(workspace: str, output: BinaryIO, *, generation: int = 0, preserve_setuid: bool = False) -> Operation[None]:
+    """Write a generation (0 for the newest) to output as a tar stream. After an error the stream is incomplete.
+
+    preserve_setuid keeps the set-user-ID and set-group-ID bits of files, which any run can set.
+    """
+    request = {"workspace": workspace, "generation": generation, "preserveSetuid": preserve_setuid}
+    yield Call("Export", request, receive=lambda message: _write_all(output, base64.b64decode(message.get("data", ""))))
 
 
 def prefetch(workspace: str) -> Operation[int]:
@@ -347,48 +552,10 @@ def get_cluster_status() -> Operation[results.ClusterStatus]:
 
 
 def reserve(workspace: str, paths: Iterable[StrPath]) -> Operation[Reservation]:
-    """Wait in the workspace's queue for paths. The timeout bounds only the wait, and the caller releases the turn."""
+    """Wait in the workspace's queue for paths. The timeout bounds only the wait; the caller releases the result."""
     request = {"workspace": workspace, "paths": _encode_paths(paths)}
     reservation: Reservation = yield Call("HoldReservation", request, is_reservation=True)
     return reservation
-
-
-def _set_draining(is_draining: bool) -> Operation[int]:
-    response = yield Call("SetDraining", {"draining": is_draining})
-    return int(response.get("mountCount", 0))
-
-
-def drain(*, wait: bool = False) -> Operation[int]:
-    """Stop this executor from taking new mounts, and return the number of its mounts.
-
-    With wait, return when none is left, or raise BusyError.
-    """
-    mount_count = yield from _set_draining(True)
-    while wait and mount_count:
-        yield Wait(_DRAIN_POLL_SECONDS)
-        try:
-            mount_count = yield from _set_draining(True)
-        except UnavailableError as error:
-            raise BusyError(f"the executor is draining, and last had {mount_count} mount(s): {error}") from error
-    return mount_count
-
-
-def cancel_drain() -> Operation[int]:
-    """Make this executor take new mounts again, and return the number of its mounts."""
-    return (yield from _set_draining(False))
-
-
-def cleanup(*, older_than: timedelta = timedelta(hours=24)) -> Operation[results.CleanupResult]:
-    """Unmount the old mounts that crashed runs left. One that is in use or has unsaved changes is kept."""
-    result = results.CleanupResult([], [])
-    for info in (yield from list_mounts()):
-        if datetime.now(UTC) - info.mounted_time >= older_than:
-            try:
-                yield from unmount(info.path)
-                result.unmounted.append(info.path)
-            except SnapwsError as error:
-                result.kept.append(results.KeptMount(info.path, error.code, str(error)))
-    return result
 
 
 def list_open_mounts() -> Operation[list[results.OpenMount]]:

@@ -9,15 +9,17 @@ import io
 import json
 import math
 import os
+import select
 import socket
 import struct
 import time
 from collections import defaultdict
 from collections.abc import Callable, Generator
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from datetime import timedelta
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, Self, TypeAlias, TypeVar, cast
+from typing import Any, BinaryIO, Self, TypeAlias, TypeVar, cast
 
 import h11
 
@@ -27,12 +29,21 @@ from .results import Conflict, Progress
 T = TypeVar("T")
 Message: TypeAlias = dict[str, Any]
 StrPath: TypeAlias = str | os.PathLike[str]
+Duration: TypeAlias = timedelta | float
+"""A number is in seconds."""
+
+MAX_WAIT_SECONDS = 3600.0
+"""Bounds one wait, since neither poll nor an event loop takes an infinite number."""
+_CLEANUP_SECONDS = 5.0
+"""Bounds the clean-up after a cancellation or an interrupt."""
+_MAX_NANOSECONDS = 2**63 - 1
 
 _SYSTEM_SOCKET = Path("/run/snapws/executor.sock")
 _SYSTEM_DIRECTORY = Path("/etc/snapws")
 _MAX_SOCKET_PATH_BYTES = 107
 _MAX_TIMEOUT_MILLISECONDS = 10**10 - 1
 _RECEIVE_BYTES = 64 << 10
+_UPLOAD_BYTES = 256 << 10
 _PROGRESS_INTERVAL_SECONDS = 0.2
 _ENVELOPE_HEADER = struct.Struct(">BI")
 _END_OF_STREAM = 2
@@ -49,13 +60,33 @@ class Call:
     """Set for a streaming call, and given each of its messages."""
     is_reservation: bool = False
     """The call is a stream that stays open after its first message. Its result is a Reservation."""
+    upload: BinaryIO | None = None
+    """Set for a call whose request is a stream: message is followed by these bytes."""
+    request_id: str = field(default_factory=lambda: os.urandom(16).hex())
+
+
+@dataclass(frozen=True)
+class ReadSettings:
+    """The result is the client's Settings."""
+
+
+@dataclass(frozen=True)
+class Shielded:
+    """Run a clean-up operation to its end. A cancellation or an interrupt only bounds it, and is raised afterwards.
+
+    anyio cancels every wait of a cancelled task, so a clean-up that merely follows the first one would never finish.
+    """
+
+    operation: "Operation[object]"
+    cause: BaseException | None = None
+    """The exception that the caller is handling, and will raise again."""
+    is_bounded: bool = False
+    """Bound the operation even if nothing is cancelled."""
 
 
 @dataclass(frozen=True)
 class RestartTimeout:
-    """Give the following calls the client's whole timeout again, but at most max_seconds."""
-
-    max_seconds: float = math.inf
+    """Give the following calls the client's whole timeout again."""
 
 
 @dataclass(frozen=True)
@@ -66,6 +97,12 @@ class Wait:
     connection: socket.socket | None = None
     is_writing: bool = False
 
+    def block(self) -> bool:
+        poller = select.poll()
+        if self.connection:
+            poller.register(self.connection, select.POLLOUT if self.is_writing else select.POLLIN)
+        return bool(poller.poll(min(max(self.seconds, 0), MAX_WAIT_SECONDS) * 1000))
+
 
 @dataclass(frozen=True)
 class Work:
@@ -74,17 +111,32 @@ class Work:
     function: Callable[[], object]
 
 
-Operation: TypeAlias = Generator[Call | RestartTimeout | Wait | Work, Any, T]
+Operation: TypeAlias = Generator[Call | ReadSettings | RestartTimeout | Shielded | Wait | Work, Any, T]
 """Yields steps, and receives the result or the exception of each, so that both clients share it."""
 
 
+def encode_duration(duration: Duration | None) -> str:
+    """Return nanoseconds, with 0 for None."""
+    seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration or 0
+    if not 0 <= seconds * 1e9 <= _MAX_NANOSECONDS:
+        raise errors.InvalidArgumentError(f"ttl is {duration!r}, expected 0 to 292 years")
+    return str(math.ceil(seconds * 1e9))
+
+
+def _shut_down(connection: socket.socket) -> None:
+    """End the call although a forked process has a copy of the descriptor, which close alone would leave open."""
+    with contextlib.suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
+
+
 class Reservation:
-    """A writer's turn on contended paths, until a commit uses it or it is released. A with block releases it."""
+    """An advisory lock on contended paths, until a commit uses it or it is released. A with block releases it."""
 
     def __init__(self, reservation_id: str, connection: socket.socket) -> None:
         self.reservation_id, self._connection = reservation_id, connection
 
     def release(self) -> None:
+        _shut_down(self._connection)
         self._connection.close()
 
     def __enter__(self) -> Self:
@@ -126,7 +178,11 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
             if isinstance(step, Call):
                 outcome = yield from _Exchange(settings, step, deadline).run()
             elif isinstance(step, RestartTimeout):
-                deadline = time.monotonic() + min(settings.timeout, step.max_seconds)
+                deadline = time.monotonic() + settings.timeout
+            elif isinstance(step, ReadSettings):
+                outcome = settings
+            elif isinstance(step, Shielded):
+                outcome = yield from _run_shielded(settings, step)
             else:
                 outcome = yield step
         except GeneratorExit:
@@ -135,13 +191,48 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
             resume, outcome = operation.throw, error
 
 
+def _run_shielded(settings: Settings, shielded: Shielded) -> Generator[Wait, bool, object]:
+    cause = shielded.cause
+    interruption = None if isinstance(cause, Exception) else cause
+    deadline, timeout = math.inf, settings.timeout
+    if interruption or shielded.is_bounded:
+        deadline, timeout = time.monotonic() + _CLEANUP_SECONDS, _CLEANUP_SECONDS
+    steps = execute(Settings(settings.socket_path, timeout), shielded.operation)
+    try:
+        step = next(steps)
+        while True:
+            wait, remaining_seconds = cast(Wait, step), deadline - time.monotonic()
+            try:
+                is_ready = yield replace(wait, seconds=min(wait.seconds, remaining_seconds))
+            except GeneratorExit:
+                raise
+            except BaseException as error:
+                if type(error) is not type(interruption):
+                    interruption, deadline = error, min(deadline, time.monotonic() + _CLEANUP_SECONDS)
+                is_ready = replace(wait, seconds=0).block()
+            if is_ready or remaining_seconds > 0:
+                step = steps.send(is_ready)
+            else:
+                step = steps.throw(errors.UnavailableError(f"the clean-up took over {_CLEANUP_SECONDS} s"))
+    except StopIteration as end:
+        if interruption is None or interruption is cause:
+            return end.value
+    except errors.SnapwsError as error:
+        if interruption is None or interruption is cause:
+            raise
+        cause = error
+    if kept_path := getattr(cause, "kept_path", None):
+        errors.note_kept_mount(interruption, kept_path)
+    raise interruption
+
+
 class _Exchange:
     """One call, on its own connection."""
 
     def __init__(self, settings: Settings, call: Call, deadline: float) -> None:
         self._settings, self._call, self._deadline = settings, call, deadline
-        self._is_stream = call.is_reservation or call.receive is not None
-        self._request_id = os.urandom(16).hex()
+        self._is_stream = call.is_reservation or call.receive is not None or call.upload is not None
+        self._request_id = call.request_id
         self._http = h11.Connection(h11.CLIENT)
         self._body = bytearray()
         self._is_sent = False
@@ -149,34 +240,48 @@ class _Exchange:
     def run(self) -> Generator[Wait, bool, Any]:
         request = self._encode_request()
         with self._connect() as self._connection:
-            yield from self._send(request)
-            response = cast(h11.Response, (yield from self._receive_event()))
-            is_success = response.status_code == HTTPStatus.OK
-            if is_success and self._is_stream:
-                return (yield from self._read_stream())
-            while (yield from self._extend_body()):
-                pass
+            try:
+                yield from self._send_request(request)
+                message = yield from self._read_response()
+                return (yield from self._read_stream()) if message is None else message
+            except GeneratorExit:
+                raise
+            except BaseException:
+                _shut_down(self._connection)
+                raise
+
+    def _read_response(self) -> Generator[Wait, bool, Message | None]:
+        """Return the result of a unary call, or None at the start of a stream."""
+        response = cast(h11.Response, (yield from self._receive_event()))
+        is_success = response.status_code == HTTPStatus.OK
+        if is_success and self._is_stream:
+            return None
+        while (yield from self._extend_body()):
+            pass
         if (b"content-type", b"application/json") not in response.headers:
             if response.status_code == HTTPStatus.NOT_FOUND:
-                raise errors.InternalError(f"the executor does not implement {self._call.method}")
+                raise UnimplementedCallError(f"the executor does not implement {self._call.method}")
             raise self._describe_lost_reply(f"HTTP status {response.status_code}")
         message: Message = json.loads(self._body)
         if not is_success:
             raise self._decode_error(message)
         return message
 
-    def _encode_request(self) -> bytes:
+    def _encode_message(self, message: Message) -> bytes:
         try:
-            body = json.dumps(self._call.message, ensure_ascii=False).encode()
+            body = json.dumps(message, ensure_ascii=False).encode()
         except UnicodeEncodeError as error:
             raise errors.InvalidArgumentError(f"names, labels and messages must be UTF-8: {error}") from error
-        if self._is_stream:
-            body = _ENVELOPE_HEADER.pack(0, len(body)) + body
+        return _ENVELOPE_HEADER.pack(0, len(body)) + body if self._is_stream else body
+
+    def _encode_request(self) -> bytes:
+        """Return the header and the first message."""
+        body = self._encode_message(self._call.message)
         headers = [
             ("Host", "executor"),
             ("Connection", "close"),
             ("Content-Type", "application/connect+json" if self._is_stream else "application/json"),
-            ("Content-Length", str(len(body))),
+            ("Content-Length", str(len(body))) if self._call.upload is None else ("Transfer-Encoding", "chunked"),
             ("Snapws-Request-Id", self._request_id),
         ]
         timeout = self._deadline - time.monotonic()
@@ -187,7 +292,23 @@ class _Exchange:
             milliseconds = int((timeout - min(timeout / 5, 1)) * 1000)
             headers.append(("Connect-Timeout-Ms", str(min(max(milliseconds, 1), _MAX_TIMEOUT_MILLISECONDS))))
         request = h11.Request(method="POST", target=f"/snapws.v1.ExecutorService/{self._call.method}", headers=headers)
-        return b"".join(self._http.send(event) or b"" for event in (request, h11.Data(body), h11.EndOfMessage()))
+        return self._encode_events(request, h11.Data(body))
+
+    def _encode_events(self, *events: h11.Event) -> bytes:
+        return b"".join(self._http.send(event) or b"" for event in events)
+
+    def _send_request(self, request: bytes) -> Generator[Wait, bool, None]:
+        if (upload := self._call.upload) is not None:
+            while (data := upload.read(_UPLOAD_BYTES)) != b"":
+                yield from self._send(request)
+                message = self._encode_message({"data": base64.b64encode(data).decode()})
+                request = self._encode_events(h11.Data(message))
+                yield from self._wait(is_writing=True)
+            yield from self._send(request)
+            yield from self._wait(is_writing=True)
+            request = self._encode_events(h11.Data(self._encode_message({"isLast": True})))
+        yield from self._send(request + self._encode_events(h11.EndOfMessage()))
+        self._is_sent = True
 
     def _connect(self) -> socket.socket:
         path = address = self._settings.socket_path
@@ -215,7 +336,6 @@ class _Exchange:
             except OSError as error:
                 raise self._describe_lost_reply(str(error)) from error
             if not remaining:
-                self._is_sent = True
                 return
             yield from self._wait(is_writing=True)
 
@@ -258,17 +378,26 @@ class _Exchange:
         del self._body[:length]
         return data
 
-    def _read_stream(self) -> Generator[Wait, bool, Reservation | None]:
-        while True:
-            flags, length = _ENVELOPE_HEADER.unpack((yield from self._read_bytes(_ENVELOPE_HEADER.size)))
-            message = json.loads((yield from self._read_bytes(length)))
-            if flags & _END_OF_STREAM:
-                if "error" in message:
-                    raise self._decode_error(message["error"])
-                return None
-            if self._call.receive is None:
+    def _read_message(self) -> Generator[Wait, bool, Message | None]:
+        """Return the next message of the stream, or None at its end."""
+        flags, length = _ENVELOPE_HEADER.unpack((yield from self._read_bytes(_ENVELOPE_HEADER.size)))
+        message: Message = json.loads((yield from self._read_bytes(length)))
+        if not flags & _END_OF_STREAM:
+            return message
+        if "error" in message:
+            raise self._decode_error(message["error"])
+        return None
+
+    def _read_stream(self) -> Generator[Wait, bool, Reservation | Message | None]:
+        """Return the reservation, or else the last message."""
+        last_message = None
+        while (message := (yield from self._read_message())) is not None:
+            if self._call.is_reservation:
                 return Reservation(message["reservationId"], self._connection.dup())
-            self._call.receive(message)
+            if self._call.receive:
+                self._call.receive(message)
+            last_message = message
+        return last_message
 
     def _describe_lost_reply(self, reason: str) -> errors.SnapwsError:
         """The executor handles a request only once it has all of it."""
@@ -287,6 +416,30 @@ class _Exchange:
         return self._describe_lost_reply(str(error))
 
 
+class Stream(_Exchange):
+    """A streaming call whose caller asks for each message. The client's timeout bounds all of it."""
+
+    def __init__(self, settings: Settings, call: Call) -> None:
+        super().__init__(settings, call, time.monotonic() + settings.timeout)
+        self._is_stream = True
+        self._request = self._encode_request()
+        self._connection = self._connect()
+
+    def receive(self) -> Operation[Message | None]:
+        """Return the next message, or None at the end."""
+        if not self._is_sent:
+            yield from self._send_request(self._request)
+            yield from self._read_response()
+        return (yield from self._read_message())
+
+    def close(self) -> None:
+        self._connection.close()
+
+
+class UnimplementedCallError(errors.InternalError):
+    """The executor is older than this client."""
+
+
 def decode_error_detail(data: bytes) -> errors.SnapwsError:
     """Decode a snapws.v1.Error, which Connect sends in the binary encoding even to a JSON client."""
     fields = _Fields(data)
@@ -295,7 +448,12 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
         error: errors.SnapwsError = _ERROR_CLASSES.get(code, errors.InternalError)(message)
         return error
     conflicts = [
-        Conflict(os.fsdecode(conflict.get_bytes(1)), conflict.integers.get(2, 0), conflict.get_text(3))
+        Conflict(
+            os.fsdecode(conflict.get_bytes(1)),
+            conflict.integers.get(2, 0),
+            conflict.get_text(3),
+            {label.get_text(1): label.get_text(2) for label in map(_Fields, conflict.strings[4])},
+        )
         for conflict in map(_Fields, fields.strings[3])
     ]
     return errors.ConflictError(message, conflicts)

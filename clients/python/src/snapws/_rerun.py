@@ -1,23 +1,21 @@
-"""A whole run: mount, work, commit and unmount, repeated in turn after a conflict."""
+"""A whole run: mount, work, commit and unmount, repeated under a reservation after a conflict."""
 
 import contextlib
 import functools
-import math
 import os
 import tempfile
-from collections.abc import Callable, Collection, Mapping
+import time
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
 from typing import TypedDict, TypeVar
 
 from . import _operations as operations
 from . import errors
-from ._protocol import Operation, Reservation, RestartTimeout, StrPath, Work
-from .results import CommitResult, MountInfo, RunResult
+from ._protocol import Duration, Operation, Reservation, RestartTimeout, Shielded, StrPath, Work
+from ._scope import Scope
+from .results import CommitResult, Conflict, MountInfo, RunResult
 
 T = TypeVar("T")
-
-_LATE_UNMOUNT_SECONDS = 2.0
-"""Bounds the clean-up after a cancellation or an interrupt."""
 
 
 class MountOptions(TypedDict, total=False):
@@ -26,8 +24,13 @@ class MountOptions(TypedDict, total=False):
     generation: int
     read_only: bool
     lazy: bool
+    complete: bool
+    size_limit: int
     owner: tuple[int, int]
     labels: Mapping[str, str]
+    checkpoint: str
+    ttl: Duration
+    on_expiry: operations.Expiry
 
 
 class CommitOptions(TypedDict, total=False):
@@ -51,32 +54,44 @@ def run(
     mount: MountOptions | None = None,
     commit: CommitOptions | None = None,
     scratch_directory: StrPath | None = None,
+    discard_on_failure: bool = False,
 ) -> Operation[RunResult]:
     """Mount workspace, call work, commit unless it raises, and unmount. The timeout bounds each call, and not work.
 
-    After a conflict, up to retries times, wait for a turn on the conflicting paths and call work on a new snapshot.
+    After a conflict, up to retries times, reserve the conflicting paths and call work on a new snapshot.
     Unsaved work is discarded only when a later execution supersedes it: the exception names the mount that is kept.
+    An earlier commit with the same request_id supersedes it too. If that is known at the start, work is not called.
+    discard_on_failure keeps no mount after an exception, unless the outcome of the commit is unknown.
+    Each mount has a TTL, by default an hour, which is renewed. The one that is kept loses it.
     """
-    if retries > 0 and mount and mount.get("generation"):
-        raise errors.InvalidArgumentError("a rerun needs the newest snapshot, so retries excludes a generation")
+    if retries > 0 and mount and (mount.get("generation") or mount.get("checkpoint")):
+        raise errors.InvalidArgumentError(
+            "a rerun needs the newest snapshot, so retries excludes a generation and a checkpoint"
+        )
+    if commit and (request_id := commit.get("request_id")) and not (mount and mount.get("read_only")):
+        first = yield from operations.look_up_run(workspace, request_id, commit.get("to_fork", ""))
+        if first:
+            return first
     state = _Run(workspace, work, mount or {}, commit or {}, Path(scratch_directory or tempfile.gettempdir()))
     try:
         while True:
-            with contextlib.ExitStack() as turn:
-                reservation = yield from state.reserve_turn(turn)
+            with contextlib.ExitStack() as stack:
+                reservation = yield from state.reserve_paths(stack)
                 result = yield from state.execute(reservation, is_last=state.execution_count >= retries)
             if result:
                 return result
     except GeneratorExit:
         raise
     except BaseException as error:
-        if state.kept_path:
-            errors.note_kept_mount(error, state.kept_path)
+        yield Shielded(state.end_with_error(error, discards=discard_on_failure), error)
         raise
+    finally:
+        for scope in state.scopes.values():
+            scope.stop_renewals()
 
 
-def _restart_timeout(operation: Operation[T], max_seconds: float = math.inf) -> Operation[T]:
-    yield RestartTimeout(max_seconds)
+def _restart_timeout(operation: Operation[T]) -> Operation[T]:
+    yield RestartTimeout()
     return (yield from operation)
 
 
@@ -90,44 +105,60 @@ class _Run:
         scratch_directory: Path,
     ) -> None:
         self._workspace, self._work, self._scratch_directory = workspace, work, scratch_directory
-        self._mount_options, self._commit_options = mount_options, commit_options
+        self._mount_options: MountOptions = {"ttl": operations.DEFAULT_TTL, **mount_options}
+        self._commit_options = commit_options
+        self.scopes: dict[Path, Scope] = {}
+        self._is_outcome_unknown = False
+        self._committed_generation = 0
         self._contended_paths: set[str] = set()
         self._refusal_count = self.execution_count = 0
         self.kept_path: Path | None = None
+        self._conflicts: list[Conflict] = []
+        self._timings: dict[str, float] = {}
 
-    def reserve_turn(self, turn: contextlib.ExitStack) -> Operation[Reservation | None]:
+    @contextlib.contextmanager
+    def _measure(self, phase: str) -> Iterator[None]:
+        start = time.monotonic()
+        try:
+            yield
+        finally:
+            self._timings[phase] = round(self._timings.get(phase, 0) + (time.monotonic() - start) * 1000, 3)
+
+    def reserve_paths(self, stack: contextlib.ExitStack) -> Operation[Reservation | None]:
         if self._contended_paths:
-            # Without a turn the rerun is still correct, and only more likely to conflict.
-            with contextlib.suppress(errors.SnapwsError):
+            # Without a reservation the rerun is still correct, and only more likely to conflict.
+            with self._measure("reservation"), contextlib.suppress(errors.SnapwsError):
                 reserve = operations.reserve(self._workspace, sorted(self._contended_paths))
-                return turn.enter_context((yield from _restart_timeout(reserve)))
+                return stack.enter_context((yield from _restart_timeout(reserve)))
         return None
 
     def execute(self, reservation: Reservation | None, *, is_last: bool) -> Operation[RunResult | None]:
         """Make one execution, and return None if another must follow."""
         path = self._scratch_directory / f"snapws-run-{os.urandom(8).hex()}"
-        mount = yield from self._mount(path)
+        with self._measure("mount"):
+            mount = yield from self._mount(path)
         self.execution_count += 1
         is_committing = False
+        self.scopes[path] = Scope(mount)
         try:
-            yield Work(functools.partial(self._work, mount))
+            yield from self.scopes[path].start_renewals()
+            with self._measure("command"):
+                yield Work(functools.partial(self._work, mount))
             is_committing = True
-            commit = yield from self._commit(mount, reservation, is_last)
+            with self._measure("commit"):
+                commit = yield from self._commit(mount, reservation, is_last)
         except GeneratorExit:
             raise
         except BaseException as error:
-            is_cancelled = not isinstance(error, Exception)
-            max_seconds = _LATE_UNMOUNT_SECONDS if is_cancelled else math.inf
-            # Only its mount can resolve a commit whose outcome is unknown.
-            is_needed = is_cancelled or isinstance(error, errors.ConflictError | errors.OutcomeUnknownError)
-            if (is_committing and is_needed) or not (yield from _try_unmount(path, max_seconds)):
-                yield from self._replace_kept_mount(path, max_seconds)
+            yield Shielded(self._end_failed_execution(mount, path, error if is_committing else None), error)
             if is_last or not is_committing or not isinstance(error, errors.ConflictError):
                 raise
             self._refusal_count += 1
+            self._conflicts += error.conflicts
             self._contended_paths.update(conflict.path for conflict in error.conflicts)
             return None
-        yield from self._replace_kept_mount(None if (yield from _try_unmount(path)) else path)
+        with self._measure("unmount"):
+            yield Shielded(self._end_saved_execution(path, commit))
         attempts = self._refusal_count + commit.attempts
         return RunResult(
             mount.generation,
@@ -137,7 +168,46 @@ class _Run:
             self.execution_count,
             commit.skipped,
             self.kept_path,
+            commit.replayed,
+            self._conflicts,
+            self._timings,
         )
+
+    def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:
+        self._committed_generation = commit.generation if commit.changed else 0
+        is_unmounted = yield from _try_unmount(path, discard=commit.replayed)
+        yield from self._replace_kept_mount(None if is_unmounted else path)
+        if self.kept_path:
+            yield from _restart_timeout(self.scopes[self.kept_path].remove_ttl())
+
+    def _end_failed_execution(
+        self, mount: MountInfo, path: Path, commit_error: BaseException | None
+    ) -> Operation[None]:
+        is_cancelled = commit_error is not None and not isinstance(commit_error, Exception)
+        if is_cancelled and not self._commit_options.get("to_fork"):
+            # If nothing is left to save, another commit only reports the result of the cancelled one.
+            with contextlib.suppress(errors.SnapwsError):
+                if not (yield from operations.get_status(path)).changes:
+                    yield from self._end_saved_execution(path, (yield from self._commit(mount, None, is_last=True)))
+                    return
+        # Only its mount can resolve a commit whose outcome is unknown.
+        self._is_outcome_unknown = is_cancelled or isinstance(commit_error, errors.OutcomeUnknownError)
+        if (
+            self._is_outcome_unknown
+            or isinstance(commit_error, errors.ConflictError)
+            or not (yield from _try_unmount(path))
+        ):
+            yield from self._replace_kept_mount(path)
+
+    def end_with_error(self, error: BaseException, *, discards: bool) -> Operation[None]:
+        """Discard the kept mount, or hand it over to the caller."""
+        if self._committed_generation:
+            error.add_note(f"the run committed generation {self._committed_generation}")
+        if discards and not self._is_outcome_unknown:
+            yield from self._replace_kept_mount(None)
+        if self.kept_path:
+            errors.note_kept_mount(error, self.kept_path)
+            yield from _restart_timeout(self.scopes[self.kept_path].remove_ttl())
 
     def _mount(self, path: Path) -> Operation[MountInfo]:
         try:
@@ -153,16 +223,16 @@ class _Run:
         commit = operations.commit(mount.path, reservation=reservation, provisional=not is_last, **self._commit_options)
         return (yield from _restart_timeout(commit))
 
-    def _replace_kept_mount(self, path: Path | None, max_seconds: float = math.inf) -> Operation[None]:
+    def _replace_kept_mount(self, path: Path | None) -> Operation[None]:
         superseded, self.kept_path = self.kept_path, path
-        if superseded and not (yield from _try_unmount(superseded, max_seconds, discard=True)):
+        if superseded and not (yield from _try_unmount(superseded, discard=True)):
             self.kept_path = path or superseded
 
 
-def _try_unmount(path: Path, max_seconds: float = math.inf, *, discard: bool = False) -> Operation[bool]:
+def _try_unmount(path: Path, *, discard: bool = False) -> Operation[bool]:
     """Return whether no mount remains at path."""
     try:
-        yield from _restart_timeout(operations.unmount(path, discard=discard), max_seconds)
+        yield from _restart_timeout(operations.unmount(path, discard=discard))
     except errors.SnapwsError as error:
         return isinstance(error, errors.NotFoundError)
     return True

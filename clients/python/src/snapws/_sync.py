@@ -1,30 +1,18 @@
 """The blocking client."""
 
-import inspect
-import select
-from collections.abc import Callable
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar, cast
+import contextlib
+from collections.abc import Callable, Generator
+from typing import Concatenate, ParamSpec, Self, TypeVar
 
+from . import _checkpoints, _files, _maintenance, _purge, _rerun, _watch
 from . import _operations as operations
-from . import _rerun
-from ._base import MAX_WAIT_SECONDS, BaseClient, BaseMount, copy_documentation
-from ._protocol import Operation, StrPath, Wait, Work, execute
+from ._base import BaseClient, BaseMount, copy_documentation
+from ._blocking import run_blocking
+from ._protocol import Operation, Stream, StrPath
 from .results import MountInfo
 
 P = ParamSpec("P")
 T = TypeVar("T")
-
-
-def _perform_step(step: Wait | Work) -> object:
-    if isinstance(step, Work):
-        if inspect.iscoroutine(result := step.function()):
-            result.close()
-            raise TypeError("work is a coroutine function, which needs AsyncClient")
-        return result
-    poller = select.poll()
-    if step.connection:
-        poller.register(step.connection, select.POLLOUT if step.is_writing else select.POLLIN)
-    return bool(poller.poll(min(max(step.seconds, 0), MAX_WAIT_SECONDS) * 1000))
 
 
 def _expose(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["Client", P], T]:
@@ -36,7 +24,7 @@ def _expose(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["Clien
 
 def _expose_mount(operation: Callable[P, Operation[MountInfo]]) -> Callable[Concatenate["Client", P], "Mount"]:
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> "Mount":
-        return Mount(client, client._execute(operation(*args, **kwargs)))
+        return Mount(client, client._execute(operation(*args, **kwargs)), needs_ttl=kwargs.get("ttl") is None)
 
     return copy_documentation(operation, method)
 
@@ -64,25 +52,32 @@ class Client(BaseClient):
         self.close()
 
     def _execute(self, operation: Operation[T]) -> T:
-        steps = execute(self._settings, operation)
-        resume: Callable[[Any], Wait | Work] = steps.send
-        outcome: object = None
-        while True:
-            try:
-                step = resume(outcome)
-            except StopIteration as end:
-                return cast(T, end.value)
-            try:
-                resume, outcome = steps.send, _perform_step(step)
-            except BaseException as error:
-                resume, outcome = steps.throw, error
+        return run_blocking(self._settings, operation)
+
+    def watch(
+        self, workspace: str, *, after: int | None = None, path: StrPath = ""
+    ) -> Generator[_watch.WatchEvent, None, None]:
+        """Yield each generation after the given one (by default the newest at the first iteration), once and in order.
+
+        path omits other paths, and generations without a match. The client's timeout bounds the whole iteration.
+        """
+        with contextlib.closing(Stream(self._settings, _watch.build_call(workspace, after, path))) as stream:
+            while message := self._execute(stream.receive()):
+                yield _watch.decode_event(message)
 
     mount = _expose_mount(operations.mount)
     create = _expose(operations.create)
+    compare_source = _expose(operations.compare_source)
+    list_protected_paths = _expose(operations.list_protected_paths)
     fork = _expose(operations.fork)
     list_workspaces = _expose(operations.list_workspaces)
+    list_deleted_workspaces = _expose(operations.list_deleted_workspaces)
     delete = _expose(operations.delete)
     undelete = _expose(operations.undelete)
+    delete_and_purge = _expose(_purge.delete_and_purge)
+    purge = _expose(_purge.purge)
+    list_usage = _expose(_purge.list_usage)
+    set_max_bytes = _expose(_purge.set_max_bytes)
     get_rules = _expose(operations.get_rules)
     set_rules = _expose(operations.set_rules)
     list_mounts = _expose(operations.list_mounts)
@@ -92,7 +87,13 @@ class Client(BaseClient):
     unmount = _expose(operations.unmount)
     read_log = _expose(operations.read_log)
     diff = _expose(operations.diff)
+    read_patch = _expose(_files.read_patch)
+    list_files = _expose(_files.list_files)
+    read_file = _expose(_files.read_file)
+    put = _expose(_files.put)
+    create_from_tar = _expose(_files.create_from_tar)
     restore = _expose(operations.restore)
+    restore_with_result = _expose(operations.restore_with_result)
     tag = _expose(operations.tag)
     delete_tag = _expose(operations.delete_tag)
     export = _expose(operations.export)
@@ -103,27 +104,34 @@ class Client(BaseClient):
     get_cluster_status = _expose(operations.get_cluster_status)
     run = _expose(_rerun.run)
     reserve = _expose(operations.reserve)
-    drain = _expose(operations.drain)
-    cancel_drain = _expose(operations.cancel_drain)
-    cleanup = _expose(operations.cleanup)
+    drain = _expose(_maintenance.drain)
+    drain_with_checkpoints = _expose(_checkpoints.drain_with_checkpoints)
+    checkpoint = _expose(_checkpoints.checkpoint)
+    list_checkpoints = _expose(_checkpoints.list_checkpoints)
+    delete_checkpoint = _expose(_checkpoints.delete_checkpoint)
+    renew = _expose(operations.renew)
+    cancel_drain = _expose(_maintenance.cancel_drain)
+    cleanup = _expose(_maintenance.cleanup)
     list_open_mounts = _expose(operations.list_open_mounts)
     list_contended_paths = _expose(operations.list_contended_paths)
 
 
 class Mount(BaseMount):
-    """A private snapshot. A with block unmounts it at its end, and never commits or discards changes."""
+    """A private snapshot. A with block renews its TTL and unmounts it, and never commits or discards changes."""
 
-    def __init__(self, client: Client, info: MountInfo) -> None:
-        super().__init__(info)
+    def __init__(self, client: Client, info: MountInfo, *, needs_ttl: bool = True) -> None:
+        super().__init__(info, needs_ttl=needs_ttl)
         self._client = client
 
     def __enter__(self) -> Self:
+        self._client._execute(self._enter_scope())
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        with self._report_kept_mount(error):
-            self.unmount()
+        self._client._execute(self._scope.exit(error))
 
+    checkpoint = _bind(_checkpoints.checkpoint)
+    renew = _bind(operations.renew)
     get_status = _bind(operations.get_status)
     commit = _bind(operations.commit)
     rebase = _bind(operations.rebase)

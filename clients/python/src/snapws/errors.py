@@ -54,6 +54,12 @@ class BaseDamagedError(SnapwsError):
     code = "base_damaged"
 
 
+class BaseReadFailedError(SnapwsError):
+    """A read of the mount failed, or may have. It keeps its changes, which commit(to_fork=...) can save."""
+
+    code = "base_read_failed"
+
+
 class InternalError(SnapwsError):
     code = "internal"
 
@@ -93,6 +99,7 @@ class OutcomeUnknownError(SnapwsError):
 
 
 def note_kept_mount(error: BaseException, path: Path) -> None:
-    error.add_note(f"the mount is kept at {str(path)!r}")
-    if isinstance(error, SnapwsError):
-        error.kept_path = path
+    """Give any exception, a cancellation included, a note and the attribute kept_path."""
+    if vars(error).get("kept_path") != path:
+        error.add_note(f"the mount is kept at {str(path)!r}")
+        vars(error)["kept_path"] = path

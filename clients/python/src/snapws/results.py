@@ -1,7 +1,7 @@
 """The results of calls. A path inside a workspace is relative to its root, and decoded as by os.fsdecode."""
 
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Literal
 
@@ -9,7 +9,7 @@ from typing import Literal
 @dataclass(frozen=True)
 class Change:
     path: str
-    kind: Literal["added", "modified", "deleted"]
+    kind: Literal["added", "modified", "deleted", "touched"]
 
 
 @dataclass(frozen=True)
@@ -27,6 +27,8 @@ class Conflict:
     path: str
     generation: int
     author: str
+    labels: dict[str, str] = field(default_factory=dict, hash=False)
+    """The labels of the mount that committed generation."""
 
 
 @dataclass(frozen=True)
@@ -34,6 +36,15 @@ class CreateResult:
     workspace: str
     generation: int
     skipped: list[SkippedPath]
+    replayed: bool = False
+    """As in CommitResult."""
+
+
+@dataclass(frozen=True)
+class RestoreResult:
+    generation: int
+    replayed: bool
+    """As in CommitResult."""
 
 
 @dataclass(frozen=True)
@@ -49,6 +60,35 @@ class MountInfo:
     missing_bytes: int
     """The size of what the cache lacked when the mount began."""
     mounted_time: datetime
+    replayed: bool = field(default=False, compare=False)
+    """Whether an earlier call with the same request_id made the mount."""
+    mount_socket: Path | None = None
+    complete: bool = field(default=True, compare=False)
+    """Whether no content is missing, so that the mount needs no network."""
+    size_limit: int = 0
+    """The bytes that the run may write, or 0 for no limit."""
+    cgroup: Path | None = None
+    checkpoint: str = ""
+    """The one that the mount resumed, if any."""
+    ttl: timedelta | None = field(default=None, compare=False)
+    timings: dict[str, float] = field(default_factory=dict, compare=False)
+    """The milliseconds of the call mount, by phase. Empty in a list of mounts."""
+
+
+@dataclass(frozen=True)
+class ProtectedPaths:
+    directories: list[Path]
+    """The executor's own directories, and every mount."""
+    sockets: list[Path]
+    """Every mount socket."""
+
+
+@dataclass(frozen=True)
+class Comparison:
+    generation: int
+    """The newest generation or the first, if it has the directory's content. Otherwise 0."""
+    different_path: str
+    """If generation is 0, the first path that differs from the newest generation."""
 
 
 @dataclass(frozen=True)
@@ -70,6 +110,8 @@ class CommitResult:
     skipped: list[SkippedPath]
     replayed: bool
     """Whether this is the result of an earlier call with the same request_id."""
+    timings: dict[str, float] = field(default_factory=dict, compare=False)
+    """The milliseconds of this call, by phase."""
 
 
 @dataclass(frozen=True)
@@ -82,6 +124,16 @@ class RebaseResult:
 class Workspace:
     name: str
     generation: int
+    expires_time: datetime | None = None
+    """Set for a fork with a TTL."""
+
+
+@dataclass(frozen=True)
+class DeletedWorkspace:
+    name: str
+    workspace_id: str
+    generation: int
+    deleted_time: datetime
 
 
 @dataclass(frozen=True)
@@ -96,6 +148,16 @@ class Generation:
     tags: list[str]
     entry_count: int
     total_bytes: int
+    labels: dict[str, str] = field(default_factory=dict)
+    """The labels of the mount that committed it."""
+
+
+@dataclass(frozen=True)
+class MergeRule:
+    """The merge mode of the paths that match a glob."""
+
+    glob: str
+    mode: Literal["text", "union", "json", "none"]
 
 
 @dataclass(frozen=True)
@@ -105,6 +167,10 @@ class PathRules:
     atomic: list[str] = field(default_factory=list)
     regenerable: list[str] = field(default_factory=list)
     exclude: list[str] = field(default_factory=list)
+    merge: list[MergeRule] = field(default_factory=list)
+    """The last matching rule says how a path is merged, with or without a merge argument."""
+    max_bytes: int = 0
+    """The limit of set_max_bytes, or 0. set_rules ignores it."""
 
 
 @dataclass(frozen=True)
@@ -121,7 +187,7 @@ class Location:
 class Node:
     name: str
     zone: str
-    state: Literal["ready", "recovering", "unreachable"]
+    state: Literal["ready", "recovering", "unreachable", "diverged", "invalid_certificate"]
     address: str
     applied_index: int
     membership: Literal["voter", "joining", "leaving"]
@@ -145,6 +211,12 @@ class RunResult:
     skipped: list[SkippedPath]
     kept_path: Path | None
     """A mount of the run that could not be removed."""
+    replayed: bool = False
+    """Whether generation is that of an earlier commit with the same request_id, so that this run saved nothing."""
+    conflicts: list[Conflict] = field(default_factory=list, compare=False)
+    """Those that refused the commits of earlier executions."""
+    timings: dict[str, float] = field(default_factory=dict, compare=False)
+    """The milliseconds of mount, command, commit, reservation and unmount, summed over the executions."""
 
 
 @dataclass(frozen=True)

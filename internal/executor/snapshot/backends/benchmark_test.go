@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/bench/tree"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 var openMountCount = flag.Int("open-mounts", 0, "number of other mounts that stay open during BenchmarkRun")
@@ -192,9 +192,8 @@ func BenchmarkRead(b *testing.B) {
 		})
 		read("plain", source)
 		base.workspaceID = id.New[id.Workspace]()
-		for _, name := range []string{"new-image", "used-image", "lazy"} {
+		for _, name := range []string{"new-image", "used-image"} {
 			mountSpec := f.newSpec(base)
-			mountSpec.Lazy = name == "lazy"
 			var mount testMount
 			times.measure(name+"-mount", func() { mount = f.mountSpec(mountSpec) })
 			read(name, mount.Target)
@@ -206,7 +205,9 @@ func BenchmarkRead(b *testing.B) {
 
 // TestMountsUseLittleDisk counts the blocks of 150 mounts' private directories.
 func TestMountsUseLittleDisk(t *testing.T) {
-	forEachVariant(t, []string{variantOverlay}, func(f *fixture) {
+	// A volume has metadata of its own. With less than 6 GiB free, it would also be preallocated.
+	maxBytesPerMount := map[string]int64{variantUnlimited: 64 << 10, variantOverlay: 192 << 10}
+	forEachVariant(t, []string{variantUnlimited, variantOverlay}, func(f *fixture) {
 		base := f.createBase("seq 500000 >large")
 		for range 150 {
 			f.mount(base)
@@ -218,6 +219,6 @@ func TestMountsUseLittleDisk(t *testing.T) {
 			totalBytes += stat.Blocks * 512
 			return err
 		}))
-		require.Less(f, totalBytes/150, int64(64<<10))
+		require.Less(f, totalBytes/150, maxBytesPerMount[f.variant])
 	})
 }

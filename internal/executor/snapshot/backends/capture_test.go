@@ -1,6 +1,7 @@
 package backends
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -13,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const hashedCounter = "snapws_capture_hashed_bytes_total"
@@ -27,7 +28,7 @@ func TestCaptureAfterARenameSharesThePreviousTree(t *testing.T) {
 		first := f.capture(mount)
 		require.NoError(f, os.Remove(mount.Target+"/e/xaaab"))
 		second := f.capture(mount)
-		require.Equal(f, []manifest.Entry{{Path: "e/xaaab"}}, manifest.ListChanges(first.Tree, second.Tree))
+		require.Equal(f, []manifest.Entry{second.Tree.Get("e"), {Path: "e/xaaab"}}, manifest.ListChanges(first.Tree, second.Tree))
 		// A tree that was resolved anew would have its own copy of each path.
 		require.Same(f, unsafe.StringData(first.Tree.Get("e/xaaaa").Path), unsafe.StringData(second.Tree.Get("e/xaaaa").Path))
 	})
@@ -41,7 +42,10 @@ func TestOnlyChangedBytesAreHashed(t *testing.T) {
 		require.Equal(f, 6, f.measureCounter(hashedCounter, func() { f.requireChanges(mount, "-d -d/large +e +e/large ~small") }))
 		require.Zero(f, f.measureCounter(hashedCounter, func() { f.capture(mount) }))
 		f.runScript(mount.Target, "mv e d; echo 1 >small; touch d/large")
-		f.requireChanges(mount, "")
+		f.requireChanges(mount, "~d/large ~small") // Only their times differ.
+		for before, after := range manifest.Diff(mount.Base.Tree(), f.capture(mount).Tree) {
+			require.True(f, before.HasSameContent(after), after.Path)
+		}
 	})
 }
 
@@ -134,7 +138,8 @@ func TestSkippedPaths(t *testing.T) {
 			require.NoError(f, err)
 			defer capture.Close()
 			require.Equal(f, "-replaced ~tracked.log", listChanges(mount.Base, capture))
-			require.Equal(f, []snapshot.Skipped{{Path: "build.log", Reason: "excluded"}, {Path: "replaced", Reason: "FIFO"}, {Path: "socket", Reason: "socket"}}, capture.Skipped)
+			require.Equal(f, []snapshot.Skipped{{Path: "build.log", Reason: "excluded"}, {Path: "replaced", Reason: "FIFO"}, {Path: "socket", Reason: "socket"}},
+				capture.Skipped)
 		}))
 	})
 }
@@ -156,6 +161,16 @@ func repeatInBackground(f *fixture, function func() error) (stop func()) {
 	}
 }
 
+// advanceChangeTime sets a file's mode to 0600. Before Linux 6.13, that gives a new ctime only in the next clock tick.
+func advanceChangeTime(path string) error {
+	var before, after unix.Stat_t
+	err := unix.Stat(path, &before)
+	for after = before; err == nil && after.Ctim == before.Ctim; {
+		err = errors.Join(os.Chmod(path, 0o600), unix.Stat(path, &after))
+	}
+	return err
+}
+
 func TestCaptureIsAtomic(t *testing.T) {
 	forEachVariant(t, allVariants, func(f *fixture) {
 		mount := f.mount(f.createBase("mkdir a m z; echo 1 >a/token"))
@@ -163,11 +178,16 @@ func TestCaptureIsAtomic(t *testing.T) {
 		// Exclude runs in the middle of a pass, so it can move the token at the worst moments.
 		var mutex sync.Mutex
 		from, to := mount.Target+"/a/token", mount.Target+"/z/token"
+		// A capture shows the instant between its last two passes, which precedes a move in the last one.
+		var expectedPath, absentPath string
 		for moveCount := range 7 {
 			options := snapshot.CaptureOptions{Exclude: func(path string, _ bool) bool {
 				mutex.Lock()
 				defer mutex.Unlock()
-				if path == "m/50" && moveCount > 0 && os.Rename(from, to) == nil {
+				if path != "m/50" {
+					return false
+				}
+				if expectedPath, absentPath = from, to; moveCount > 0 && os.Rename(from, to) == nil {
 					from, to, moveCount = to, from, moveCount-1
 				}
 				return false
@@ -178,12 +198,12 @@ func TestCaptureIsAtomic(t *testing.T) {
 				return err
 			}))
 			capture.Close()
-			require.True(f, capture.Tree.Get(strings.TrimPrefix(from, mount.Target+"/")).Exists())
-			require.False(f, capture.Tree.Get(strings.TrimPrefix(to, mount.Target+"/")).Exists())
+			require.True(f, capture.Tree.Get(strings.TrimPrefix(expectedPath, mount.Target+"/")).Exists())
+			require.False(f, capture.Tree.Get(strings.TrimPrefix(absentPath, mount.Target+"/")).Exists())
 		}
 
 		options := snapshot.CaptureOptions{Exclude: func(path string, _ bool) bool {
-			return path == "m/1" && os.Chmod(mount.Target+"/m/1", 0o600) != nil
+			return path == "m/1" && advanceChangeTime(mount.Target+"/m/1") != nil
 		}}
 		_, err := mount.Capture(f.Context(), options)
 		f.requireCode(err, apierror.Busy)

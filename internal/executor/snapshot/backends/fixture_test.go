@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,26 +22,29 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/bench/tree"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/overlay"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/metrics"
 )
 
 const (
 	variantCopy    = "copy"
 	variantOverlay = "overlay"
 	variantLoop    = "loop"
-	variantLazy    = "lazy"
+	// variantUnlimited is an overlay without a size limit, and so without a volume.
+	variantUnlimited = "unlimited"
+
+	defaultSizeLimit = 60 << 30
 
 	otherUser = 65534
 )
 
 var (
-	allVariants     = []string{variantOverlay, variantLoop, variantLazy, variantCopy}
+	allVariants     = []string{variantOverlay, variantLoop, variantUnlimited, variantCopy}
 	overlayVariants = allVariants[:3]
 )
 
@@ -54,8 +56,6 @@ type testBase struct {
 	segments    map[string]bool
 	// cachedTrees maps the digest of each generation that was used to its tree. A workspace's bases share it.
 	cachedTrees *sync.Map
-	isOffline   atomic.Bool
-	readCount   atomic.Int64
 	isRemounted bool
 }
 
@@ -67,6 +67,14 @@ type testLocation struct {
 func (b *testBase) WorkspaceID() id.Workspace       { return b.workspaceID }
 func (b *testBase) HasSegmentFile(path string) bool { return b.segments[path] }
 func (b *testBase) MarkRemounted()                  { b.isRemounted = true }
+
+func (b *testBase) GetDeviceServer() id.Segment { return id.Segment{} }
+func (b *testBase) HandOverMount(int)           {}
+
+func (b *testBase) OpenSegment(path string) (*os.File, bool, error) {
+	file, err := os.Open(path)
+	return file, false, err
+}
 
 func (b *testBase) Tree() manifest.Tree {
 	b.cachedTrees.Store(b.tree.Digest(), b.tree)
@@ -90,9 +98,6 @@ func (b *testBase) LocateChunkFile(hash chunk.Hash) (string, int64, bool) {
 }
 
 func (b *testBase) ReadChunk(_ context.Context, ref chunk.Ref, _ []byte) ([]byte, error) {
-	if b.readCount.Add(1); b.isOffline.Load() {
-		return nil, apierror.New(apierror.Unavailable, "storage is offline")
-	}
 	location := b.locations[ref.Hash]
 	file, err := os.Open(location.path)
 	if err != nil {
@@ -160,7 +165,16 @@ func (f *fixture) open() {
 		f.Skip(err)
 	}
 	require.NoError(f, err)
-	f.backend = backend
+	if f.backend = backend; f.getSizeLimit() > 0 {
+		require.NoError(f, backend.PrepareSizeLimits(f.getSizeLimit()))
+	}
+}
+
+func (f *fixture) getSizeLimit() int64 {
+	if f.variant == variantCopy || f.variant == variantUnlimited {
+		return 0
+	}
+	return defaultSizeLimit
 }
 
 func (f *fixture) stop() {
@@ -185,7 +199,9 @@ func requireRoot(t testing.TB) {
 
 // deriveBase returns the next generation of previous, which may be nil, with the content of capture.
 func (f *fixture) deriveBase(previous *testBase, capture *snapshot.Capture) *testBase {
-	base := &testBase{workspaceID: id.New[id.Workspace](), tree: capture.Tree, locations: map[chunk.Hash]testLocation{}, segments: map[string]bool{}, cachedTrees: &sync.Map{}}
+	base := &testBase{
+		workspaceID: id.New[id.Workspace](), tree: capture.Tree, locations: map[chunk.Hash]testLocation{}, segments: map[string]bool{}, cachedTrees: &sync.Map{},
+	}
 	if previous != nil {
 		base.workspaceID, base.locations, base.segments = previous.workspaceID, maps.Clone(previous.locations), maps.Clone(previous.segments)
 		base.cachedTrees = previous.cachedTrees
@@ -238,7 +254,6 @@ func (f *fixture) createSource(script string) string {
 func (f *fixture) createBase(script string) *testBase { return f.importBase(f.createSource(script)) }
 
 func newScriptCommand(directory, script string) *exec.Cmd {
-	// Changing the directory after exec keeps the fork away from a lazy mount that this process serves.
 	command := exec.Command("sh", "-euc", `umask 022; cd "$0"; `+script, directory)
 	command.Env = append(os.Environ(), "HOME=/nonexistent", "GIT_CONFIG_NOSYSTEM=1")
 	return command
@@ -280,7 +295,7 @@ func (f *fixture) newSpec(base *testBase) snapshot.Spec {
 	mountID := id.New[id.Mount]()
 	return snapshot.Spec{
 		ID: mountID, Target: f.getPath("runs", mountID.String()[:8]), Base: base,
-		Lazy: f.variant == variantLazy, UID: uint32(os.Geteuid()), GID: uint32(os.Getegid()),
+		UID: uint32(os.Geteuid()), GID: uint32(os.Getegid()), SizeLimit: f.getSizeLimit(),
 	}
 }
 
@@ -318,6 +333,9 @@ func (f *fixture) capture(mount testMount) *snapshot.Capture {
 func listChanges(base snapshot.Base, capture *snapshot.Capture) string {
 	var changes []string
 	for before, after := range manifest.Diff(base.Tree(), capture.Tree) {
+		if after.Kind == manifest.Directory && before.HasSameContent(after) {
+			continue // A directory's time is never a change by itself.
+		}
 		sign := "~"
 		if !before.Exists() {
 			sign = "+"
@@ -360,7 +378,7 @@ func (f *fixture) readCapture(capture *snapshot.Capture) tree.Listing {
 		}
 		switch entry.Kind {
 		case manifest.Directory:
-			result.Mode |= fs.ModeDir
+			result.Mode, result.ModifiedNanos = result.Mode|fs.ModeDir, 0
 		case manifest.Symlink:
 			result.Mode = fs.ModeSymlink
 		default:

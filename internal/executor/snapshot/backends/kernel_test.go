@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/bench/tree"
-	"github.com/quillfern/snapws/internal/chunk"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // The device table takes two blocks, the chunk indexes take 33, and the file's offsets exceed 32 bits.
@@ -104,7 +104,8 @@ func TestLinkTargetsAndTimesAtTheLayoutLimits(t *testing.T) {
 func TestDirectIOOnAWritableBaseFile(t *testing.T) {
 	forEachVariant(t, []string{variantOverlay, variantLoop}, func(f *fixture) {
 		mount := f.mount(f.createBase("seq 10000 >file"))
-		f.runScript(mount.Target, "seq 10000 | dd of=file bs=4096 count=1 iflag=fullblock oflag=direct conv=notrunc; dd if=file bs=4096 iflag=direct >copy; seq 10000 | cmp - copy")
+		f.runScript(mount.Target,
+			"seq 10000 | dd of=file bs=4096 count=1 iflag=fullblock oflag=direct conv=notrunc; dd if=file bs=4096 iflag=direct >copy; seq 10000 | cmp - copy")
 	})
 }
 
@@ -149,10 +150,3 @@ func TestLinkSwappedInAtTheTargetPath(t *testing.T) {
 }
 
 // The kernel stacks at most two file systems, and a sandbox may need the second.
-func TestLazyMountCanBeALowerLayer(t *testing.T) {
-	f := newFixture(t, variantLazy)
-	mount, nested := f.mount(f.createBase("echo 1 >file")), f.createSource("")
-	// A child process makes the calls, because they reach this process's FUSE server.
-	output := f.runScript("/", fmt.Sprintf("mount -t overlay -o lowerdir=%s:%s nested %s; cat %[3]s/file", mount.Target, f.createSource(""), nested))
-	require.Equal(t, "1\n", output)
-}

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/bench/tree"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 var seedCount = flag.Int("seeds", 3, "number of seeds that TestRandomOperations runs on each backend")
@@ -52,7 +52,8 @@ func newRandomOperation(random *rand.Rand, model string) operation {
 		existing = slices.Sorted(maps.Keys(entries))[random.IntN(len(entries))]
 	}
 	content := tree.Content{Seed: random.Uint64N(4), Size: []int64{0, 1, 5, 4096, chunk.MaxSize + 7}[random.IntN(5)]}
-	modified, mode, value := time.Unix(random.Int64N(2e9), random.Int64N(1e9)), []fs.FileMode{0o700, 0o755, 0o750 | fs.ModeSticky}[random.IntN(3)], byte(random.Uint32())
+	modified := time.Unix(random.Int64N(2e9), random.Int64N(1e9))
+	mode, value := []fs.FileMode{0o700, 0o755, 0o750 | fs.ModeSticky}[random.IntN(3)], byte(random.Uint32())
 	// edit changes a file in place. A zero newTime restores the modification time.
 	edit := func(newTime time.Time, change func(*os.File, int64) error) func(string) error {
 		return func(root string) error {
@@ -138,7 +139,7 @@ func TestRandomOperations(t *testing.T) {
 				for range 8 {
 					mount := f.mount(base)
 					require.NoError(f, tree.CompareListings(expected, f.scan(mount.Target)))
-					mount, expected = runModelRound(f, random, mount, expected)
+					mount, expected = runModelRound(f, random, mount)
 					base = f.deriveBase(base, f.capture(mount))
 					require.NoError(f, mount.Unmount(f.Context(), nil))
 				}
@@ -147,7 +148,7 @@ func TestRandomOperations(t *testing.T) {
 	})
 }
 
-func runModelRound(f *fixture, random *rand.Rand, mount testMount, baseListing tree.Listing) (testMount, tree.Listing) {
+func runModelRound(f *fixture, random *rand.Rand, mount testMount) (testMount, tree.Listing) {
 	model := f.createSource("")
 	require.NoError(f, tree.Copy(mount.Target, model))
 	var expected tree.Listing
@@ -180,11 +181,7 @@ func runModelRound(f *fixture, random *rand.Rand, mount testMount, baseListing t
 		}
 		expected = f.scan(model)
 		require.NoError(f, tree.CompareListings(expected, f.scan(mount.Target)))
-		for path, entry := range expected {
-			if baseListing[path].HasSameContent(entry) {
-				expected[path] = baseListing[path] // A change of modification time alone is not a change.
-			}
-		}
+
 		require.NoError(f, tree.CompareListings(expected, f.readCapture(f.capture(mount))))
 	}
 	if random.IntN(2) == 0 {

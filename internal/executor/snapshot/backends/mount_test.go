@@ -3,7 +3,6 @@ package backends
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,9 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/bench/tree"
+	"github.com/quillfern/snapws/internal/dev/bench/tree"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/test/testcluster"
 )
 
 // TestWithoutPrivilege repeats the suite as an ordinary user, for whom only the copy backend works.
@@ -125,7 +125,7 @@ func TestReadOnlyMount(t *testing.T) {
 		spec.ReadOnly = true
 		mount := f.mountSpec(spec)
 		require.NoError(f, tree.Compare(source, mount.Target))
-		if f.variant != variantCopy {
+		if f.variant != variantCopy || testcluster.HasPrivilege() {
 			require.ErrorIs(f, writeFile(mount.Target+"/d/file", "2"), unix.EROFS)
 		}
 		f.stop()
@@ -178,6 +178,7 @@ func TestTargetValidation(t *testing.T) {
 		_, err := f.backend.Mount(f.Context(), spec)
 		f.requireCode(err, apierror.InvalidArgument)
 		require.NoError(f, tree.CompareListings(before, f.scan(parent)))
+		f.stop() // It waits for the deletion of ended mounts.
 		require.Empty(f, f.runScript(f.directory, "find state/*/mounts -mindepth 1"))
 	})
 }
@@ -186,7 +187,8 @@ func TestCallerMustBePermitted(t *testing.T) {
 	requireRoot(t)
 	forEachVariant(t, allVariants, func(f *fixture) {
 		base := f.createBase("")
-		parent := f.createSource("chmod 755 .; mkdir -p foreign sticky private/own group; chmod 1777 sticky; chmod 700 private; chown 65534 private/own; chown :7 group; chmod 770 group")
+		parent := f.createSource("chmod 755 .; mkdir -p foreign sticky private/own group; chmod 1777 sticky; chmod 700 private; " +
+			"chown 65534 private/own; chown :7 group; chmod 770 group")
 		spec := f.newSpec(base)
 		spec.Caller, spec.UID = snapshot.Credentials{UID: otherUser, GID: otherUser, Groups: []uint32{7}}, otherUser
 		for _, name := range []string{"absent", "absent/below", "foreign", "sticky", "private/own"} {
@@ -248,7 +250,8 @@ func TestGitAndSQLite(t *testing.T) {
 			sqlite3 m.db 'pragma journal_mode=wal; create table t(x); insert into t values (0)'`)
 		for round, uid := range []uint32{uint32(os.Geteuid()), otherUser} {
 			spec := f.newSpec(base)
-			command := newScriptCommand(spec.Target, fmt.Sprintf(`test -z "$(git status --porcelain)"; git mv src* src%d; date +%%N >note; %s; git gc -q; git fsck --strict
+			command := newScriptCommand(spec.Target, fmt.Sprintf(`test -z "$(git status --porcelain)"; git mv src* src%d; date +%%N >note; %s
+				git gc -q; git fsck --strict
 				sqlite3 m.db 'insert into t values (1); pragma integrity_check; select count(*) from t'; git rev-list --count HEAD`, round, commit))
 			if os.Geteuid() == 0 {
 				spec.UID, spec.GID = uid, uid
@@ -377,28 +380,5 @@ func TestLayersOutliveTheirManifests(t *testing.T) {
 				require.Contains(f, listing, entry.Path)
 			}
 		}
-	})
-}
-
-func TestLazyReads(t *testing.T) {
-	forEachVariant(t, []string{variantLazy}, func(f *fixture) {
-		base := f.createBase("seq 2000000 >large; echo 1 >small")
-		mount := f.mount(base)
-		f.runScript(mount.Target, "ls -l; mv large moved; chmod 600 small")
-		f.requireChanges(mount, "-large +moved ~small")
-		require.Zero(f, base.readCount.Load())
-		require.Equal(f, "2000000\n", f.runScript(mount.Target, "tail -c 8 moved"))
-		require.LessOrEqual(f, base.readCount.Load(), int64(2))
-
-		base.isOffline.Store(true)
-		file, err := os.Open(mount.Target + "/small")
-		require.NoError(f, err)
-		defer file.Close()
-		_, err = io.ReadAll(file)
-		require.ErrorIs(f, err, unix.EIO)
-		require.ErrorIs(f, os.Truncate(mount.Target+"/moved", 1000), unix.EIO, "a failed copy-up must not leave a partial file")
-		base.isOffline.Store(false)
-		require.Equal(f, "1\n2000000\n", f.runScript(mount.Target, "cat small; wc -l <moved"))
-		require.Equal(f, base.tree.Get("large").Chunks, f.capture(mount).Tree.Get("moved").Chunks)
 	})
 }

@@ -20,8 +20,8 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const (
@@ -105,19 +105,12 @@ func TestMountSurvivesTheDaemon(t *testing.T) {
 		stopRun := f.startProcess(newScriptCommand(spec.Target, "echo; cat; echo more >>note"))
 		kill()
 		content, err := os.ReadFile(spec.Target + "/unread")
-		if f.variant == variantLazy {
-			require.ErrorIs(f, err, unix.ENOTCONN)
-			require.NoError(f, stopRun()) // The note is in the upper directory.
-		} else {
-			require.NoError(f, err)
-			require.Equal(f, "2\n", string(content))
-		}
+		require.NoError(f, err)
+		require.Equal(f, "2\n", string(content))
 		f.open()
 		mount := f.recover(spec)
-		require.Equal(f, f.variant == variantLazy || f.variant == variantCopy, base.isRemounted)
-		if f.variant != variantLazy {
-			require.NoError(f, stopRun())
-		}
+		require.Equal(f, f.variant == variantCopy, base.isRemounted)
+		require.NoError(f, stopRun())
 		require.Equal(f, "kept\nmore\n1\n2\n", f.runScript(spec.Target, "cat note e/file unread"))
 		f.requireChanges(mount, daemonChanges)
 		require.NoError(f, mount.Unmount(f.Context(), nil))

@@ -7,19 +7,24 @@
 package erofs
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math"
 	"math/bits"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const (
@@ -40,6 +45,10 @@ const (
 	inodeSize      = 64
 	chunkIndexSize = 8
 	direntSize     = 12
+	// rootNid is the first slot, because inode number 0 reads as a deleted directory entry.
+	rootNid = 1
+	// maxBodyBlock keeps the inode numbers of a body of up to 2 GiB within 32 bits, as the file handles of older kernels require.
+	maxBodyBlock = (1<<32*nidUnit - 2<<30) / BlockSize
 
 	formatExtended     = 1
 	layoutPlain        = 0 << 1
@@ -53,17 +62,30 @@ var fileTypes = [...]uint8{manifest.File: 1, manifest.Directory: 2, manifest.Abs
 
 var littleEndian = binary.LittleEndian
 
-// Locator returns the position of a chunk. It is called for the chunks of each file in order, one call at a time.
+// Locator returns the position of a chunk. It is called for the chunks of each file in order.
 type Locator func(chunk.Hash) (segmentPath string, offset int64, ok bool)
 
-// Image is an encoded file system.
+// Image is an encoded file system: a header, a hole of random size, and a body.
+//
+// An inode's number is its position, and its change time equals its modification time. Without the hole, a rebuilt
+// image would repeat the whole stat data of a file whose content changed, and Git or restic would miss that change.
 type Image struct {
-	// Header and Body, concatenated, are the image file.
 	Header, Body []byte
+	// BodyOffset is the position of Body in the image file.
+	BodyOffset int64
 	// Devices lists the segments in the order in which the mount must name them.
 	Devices []string
 	// EntryCount is the number of inodes besides the root.
 	EntryCount int
+}
+
+// Write writes the image to an empty file, which becomes sparse.
+func (i Image) Write(file io.WriterAt) error {
+	_, err := file.WriteAt(i.Header, 0)
+	if err == nil {
+		_, err = file.WriteAt(i.Body, i.BodyOffset)
+	}
+	return err
 }
 
 type dirent struct {
@@ -74,20 +96,23 @@ type dirent struct {
 
 // Layout is an image that lacks only the positions of its chunks, so it can be made before they are local.
 //
-// Inodes are appended to the body, where the root has inode number 1. Data that does not fit
+// Inodes are appended to the body. The header's last block has a copy of the root, whose number must fit 16 bits. Data that does not fit
 // beside its inode gets blocks of the body, whose addresses are known only once the header's size is.
 type Layout struct {
 	image    Image
 	children map[string][]manifest.Entry
 	now      int64
-	rootNid  uint64
+	// bodyBlock is the distance in blocks from the header's last block to the body.
+	bodyBlock uint32
 	// blockAddressOffsets lists the fields that hold a block address relative to the body.
 	blockAddressOffsets []int
 	files               []chunkedFile
 	inodeCount          uint64
+	// deviceMutex guards image.Devices during Build.
+	deviceMutex sync.Mutex
 }
 
-// chunkedFile is a file whose chunk indexes start at offset in the body.
+// chunkedFile is a file whose inode ends, and whose chunk indexes start, at offset in the body. A symbolic link has no chunks.
 type chunkedFile struct {
 	path   string
 	offset int
@@ -97,35 +122,47 @@ type chunkedFile struct {
 // NewLayout encodes a layer: children lists each directory's entries in name order, and the root is "".
 // All files belong to user and group 0, and directories have the current time.
 func NewLayout(children map[string][]manifest.Entry) *Layout {
-	l := &Layout{children: children, now: time.Now().UnixNano()}
+	l := &Layout{children: children, now: time.Now().UnixNano(), bodyBlock: 1 + mathrand.Uint32N(maxBodyBlock)}
 	entryCount := 0
 	for _, entries := range children {
 		entryCount += len(entries)
 	}
 	l.files = make([]chunkedFile, 0, entryCount)
-	l.image.Body = make([]byte, nidUnit, 2*BlockSize+160*(len(children)+entryCount)) // Inode number 0 reads as a deleted directory entry.
-	l.rootNid = l.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: 0o700}, 0)
+	l.image.Body = make([]byte, rootNid*nidUnit, 2*BlockSize+160*(len(children)+entryCount))
+	l.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: 0o700}, rootNid)
 	l.alignBody(BlockSize)
 	l.children, l.image.EntryCount = nil, int(l.inodeCount)-1
 	return l
 }
 
-// Build completes the image. It can be called only once.
-func (l *Layout) Build(locate Locator) (Image, error) {
+// Build completes the image, with up to workerCount concurrent calls of locate. It can be called only once.
+func (l *Layout) Build(locate Locator, workerCount int) (Image, error) {
+	const minFilesPerWorker = 4096
+	length := max(minFilesPerWorker, (len(l.files)+workerCount-1)/workerCount)
+	var workers errgroup.Group
+	for files := range slices.Chunk(l.files[min(length, len(l.files)):], length) {
+		workers.Go(func() error { return l.writeChunkIndexes(files, locate) })
+	}
+	if err := cmp.Or(l.writeChunkIndexes(l.files[:min(length, len(l.files))], locate), workers.Wait()); err != nil {
+		return Image{}, err
+	}
+	l.writeHeader()
+	return l.image, nil
+}
+
+func (l *Layout) writeChunkIndexes(files []chunkedFile, locate Locator) (err error) {
 	deviceIDs := map[string]uint16{}
-	for _, file := range l.files {
+	for _, file := range files {
 		for index, hash := range file.chunks {
 			segmentPath, offset, ok := locate(hash)
 			if !ok || offset%BlockSize != 0 || offset/BlockSize >= math.MaxUint32 {
-				return Image{}, fmt.Errorf("chunk %s of %q has no aligned position in the cache", hash, file.path)
+				return fmt.Errorf("chunk %s of %q has no aligned position in the cache", hash, file.path)
 			}
 			deviceID, ok := deviceIDs[segmentPath]
 			if !ok {
-				if len(l.image.Devices) == math.MaxInt16 {
-					return Image{}, fmt.Errorf("the snapshot spans more than %d segments", math.MaxInt16)
+				if deviceID, err = l.addDevice(segmentPath); err != nil {
+					return err
 				}
-				l.image.Devices = append(l.image.Devices, segmentPath)
-				deviceID = uint16(len(l.image.Devices)) // Device 0 is the image itself.
 				deviceIDs[segmentPath] = deviceID
 			}
 			chunkIndex := l.image.Body[file.offset+index*chunkIndexSize:]
@@ -133,16 +170,31 @@ func (l *Layout) Build(locate Locator) (Image, error) {
 			littleEndian.PutUint32(chunkIndex[4:], uint32(offset/BlockSize))
 		}
 	}
-	l.writeHeader()
-	return l.image, nil
+	return nil
+}
+
+// addDevice returns the ID of a segment, which another worker may have added. Device 0 is the image itself.
+func (l *Layout) addDevice(segmentPath string) (uint16, error) {
+	l.deviceMutex.Lock()
+	defer l.deviceMutex.Unlock()
+	if index := slices.Index(l.image.Devices, segmentPath); index >= 0 {
+		return uint16(index + 1), nil
+	}
+	if len(l.image.Devices) == math.MaxInt16 {
+		return 0, fmt.Errorf("the snapshot spans more than %d segments", math.MaxInt16)
+	}
+	l.image.Devices = append(l.image.Devices, segmentPath)
+	return uint16(len(l.image.Devices)), nil
 }
 
 func (l *Layout) writeHeader() {
-	l.image.Header = make([]byte, roundUp((deviceTableSlot+len(l.image.Devices))*deviceSlotSize, BlockSize))
-	headerBlocks := uint32(len(l.image.Header) / BlockSize)
+	rootOffset := roundUp((deviceTableSlot+len(l.image.Devices))*deviceSlotSize, BlockSize)
+	rootBlock := uint32(rootOffset / BlockSize)
+	bodyAddress := rootBlock + l.bodyBlock
 	for _, offset := range l.blockAddressOffsets {
-		littleEndian.PutUint32(l.image.Body[offset:], littleEndian.Uint32(l.image.Body[offset:])+headerBlocks)
+		littleEndian.PutUint32(l.image.Body[offset:], littleEndian.Uint32(l.image.Body[offset:])+bodyAddress)
 	}
+	l.image.Header, l.image.BodyOffset = append(make([]byte, rootOffset, rootOffset+BlockSize), l.image.Body[:BlockSize]...), int64(bodyAddress)*BlockSize
 	features := uint32(featureChunkedFile)
 	if len(l.image.Devices) > 0 {
 		features |= featureDeviceTable
@@ -150,11 +202,11 @@ func (l *Layout) writeHeader() {
 	superblock := l.image.Header[superblockOffset:]
 	littleEndian.PutUint32(superblock[0:], magicNumber)
 	superblock[12] = blockBits
-	littleEndian.PutUint16(superblock[14:], uint16(l.rootNid))
+	littleEndian.PutUint16(superblock[14:], rootNid)
 	littleEndian.PutUint64(superblock[16:], l.inodeCount)
 	littleEndian.PutUint64(superblock[24:], uint64(l.now/1e9))
-	littleEndian.PutUint32(superblock[36:], headerBlocks+uint32(len(l.image.Body)/BlockSize))
-	littleEndian.PutUint32(superblock[40:], headerBlocks)
+	littleEndian.PutUint32(superblock[36:], bodyAddress+uint32(len(l.image.Body)/BlockSize))
+	littleEndian.PutUint32(superblock[40:], rootBlock)
 	// An upper directory holds file handles of the image it was first mounted over.
 	// A fresh UUID makes overlayfs ignore them in a rebuilt image, whose inode numbers differ.
 	_, _ = rand.Read(superblock[48:64])
@@ -164,6 +216,11 @@ func (l *Layout) writeHeader() {
 }
 
 func roundUp(value, unit int) int { return (value + unit - 1) / unit * unit }
+
+// getNid returns the number of the inode at offset in the body.
+func (l *Layout) getNid(offset int) uint64 {
+	return (uint64(l.bodyBlock)*BlockSize + uint64(offset)) / nidUnit
+}
 
 // extendBody appends length zero bytes and returns their offset.
 func (l *Layout) extendBody(length int) int {
@@ -225,7 +282,7 @@ func (l *Layout) addInodeWithData(fields inode) (inodeOffset, dataOffset int) {
 
 func (l *Layout) addDirectory(directory manifest.Entry, parentNid uint64) uint64 {
 	entries, prefixLength := l.children[directory.Path], len(manifest.GetPrefix(directory.Path))
-	fields := inode{layout: layoutPlain, mode: unix.S_IFDIR | directory.Mode, modifiedNanos: l.now, linkCount: 2}
+	fields := inode{layout: layoutPlain, mode: unix.S_IFDIR | directory.Mode, modifiedNanos: cmp.Or(directory.ModifiedNanos, l.now), linkCount: 2}
 	dirents := make([]dirent, len(entries), len(entries)+2)
 	for index, entry := range entries {
 		dirents[index] = dirent{name: entry.Path[prefixLength:], fileType: fileTypes[entry.Kind]}
@@ -239,9 +296,9 @@ func (l *Layout) addDirectory(directory manifest.Entry, parentNid uint64) uint64
 	}
 	fields.size = int64(encodeDirents(dirents, nil))
 	inodeOffset, dataOffset := l.addInodeWithData(fields)
-	nid := uint64(inodeOffset / nidUnit)
+	nid := l.getNid(inodeOffset)
 	if directory.Path == "" {
-		parentNid = nid
+		nid = rootNid
 	}
 	for index := range dirents {
 		switch dirents[index].name {
@@ -289,9 +346,10 @@ func (l *Layout) addEntry(entry manifest.Entry, parentNid uint64) uint64 {
 	case manifest.Symlink:
 		inodeOffset, dataOffset := l.addInodeWithData(inode{mode: unix.S_IFLNK | 0o777, size: int64(len(entry.Target)), modifiedNanos: entry.ModifiedNanos})
 		copy(l.image.Body[dataOffset:], entry.Target)
-		return uint64(inodeOffset / nidUnit)
+		l.files = append(l.files, chunkedFile{path: entry.Path, offset: inodeOffset + inodeSize})
+		return l.getNid(inodeOffset)
 	default:
-		return uint64(l.addInode(inode{mode: unix.S_IFCHR}, 0) / nidUnit)
+		return l.getNid(l.addInode(inode{mode: unix.S_IFCHR}, 0))
 	}
 }
 
@@ -300,7 +358,7 @@ func (l *Layout) addFile(entry manifest.Entry) uint64 {
 	if entry.Size > 0 {
 		fields.layout, fields.union = layoutChunks, chunkFormatIndexes|uint32(bits.TrailingZeros(chunk.MaxSize/BlockSize))
 	}
-	nid := uint64(l.addInode(fields, 0) / nidUnit)
+	nid := l.getNid(l.addInode(fields, 0))
 	l.files = append(l.files, chunkedFile{path: entry.Path, offset: l.extendBody(len(entry.Chunks) * chunkIndexSize), chunks: entry.Chunks})
 	return nid
 }

@@ -14,8 +14,8 @@ import (
 	reference "github.com/erofs/go-erofs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // The conformance suite in package backends checks images against the kernel.
@@ -39,12 +39,15 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 	for index := range 80_000 {
 		children["flat"] = append(children["flat"], manifest.Entry{Path: fmt.Sprintf("flat/%05d%s", index, strings.Repeat("n", index%31)), Kind: manifest.File})
 	}
-	image, err := NewLayout(children).Build(func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true })
+	image, err := NewLayout(children).Build(func(hash chunk.Hash) (string, int64, bool) { return segments[hash], BlockSize, true }, 4)
 	require.NoError(t, err)
 	require.Equal(t, 80_004, image.EntryCount)
-	data := slices.Concat(image.Header, image.Body)
+	file, err := os.Create(filepath.Join(directory, "image"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, image.Write(file))
 
-	root, err := reference.Open(bytes.NewReader(data), reference.WithExtraDevices(bytes.NewReader(first), bytes.NewReader(second)))
+	root, err := reference.Open(file, reference.WithExtraDevices(bytes.NewReader(first), bytes.NewReader(second)))
 	require.NoError(t, err)
 	actual, err := fs.ReadFile(root, "-sorts-before-dot")
 	require.NoError(t, err)
@@ -61,9 +64,7 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 	require.Len(t, entries, 80_000)
 
 	if checker, err := exec.LookPath("fsck.erofs"); err == nil {
-		path := filepath.Join(directory, "image")
-		require.NoError(t, os.WriteFile(path, data, 0o600))
-		output, err := exec.Command(checker, "--device="+image.Devices[0], "--device="+image.Devices[1], "--extract", path).CombinedOutput()
+		output, err := exec.Command(checker, "--device="+image.Devices[0], "--device="+image.Devices[1], "--extract", file.Name()).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
 }
@@ -71,7 +72,7 @@ func TestIndependentReadersAcceptAnImage(t *testing.T) {
 func TestChunkWithoutAlignedPositionIsRefused(t *testing.T) {
 	children := map[string][]manifest.Entry{"": {{Path: "file", Kind: manifest.File, Size: 1, Chunks: make([]chunk.Hash, 1)}}}
 	for offset, isFound := range map[int64]bool{0: false, 512: true, BlockSize << 32: true} {
-		_, err := NewLayout(children).Build(func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound })
+		_, err := NewLayout(children).Build(func(chunk.Hash) (string, int64, bool) { return "segment", offset, isFound }, 1)
 		require.ErrorContains(t, err, `"file" has no aligned position`)
 	}
 }

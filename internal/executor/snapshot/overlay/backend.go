@@ -4,7 +4,7 @@
 //	EROFS deltas      the paths that differ from the layers below
 //	EROFS base image  every path of an earlier generation; inodes point into cache segments
 //
-// A lazy mount has one FUSE layer instead of the images. Only lazy mounts need this process.
+// An incomplete segment is a virtual file of package device. Only reads of its missing chunks need this process.
 package overlay
 
 import (
@@ -28,7 +28,9 @@ import (
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/executor/snapshot/volume"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
 
 // Name is the name of this backend.
@@ -87,6 +89,7 @@ type Backend struct {
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
 	safeMounts int
 	layers     *layerCache
+	volumes    *volume.Pool
 	background background
 	// inherited has the overlays that were mounted at Open.
 	inherited map[id.Mount]kernelMount
@@ -125,7 +128,10 @@ func Open(directory string, options Options) (*Backend, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrUnsupported, err), b.Close())
 	}
-	if err := b.settle(); err != nil {
+	if b.volumes, err = volume.Open(filepath.Join(directory, "volumes")); err == nil {
+		err = b.removeEndedMounts()
+	}
+	if err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	b.evictor.Go(func() {
@@ -145,7 +151,7 @@ func (b *Backend) openSafeMounts() (err error) {
 	if b.safeMounts, err = unix.OpenTree(unix.AT_FDCWD, b.mountsPath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC); err != nil {
 		return fmt.Errorf("create a mount, which needs CAP_SYS_ADMIN: %w", err)
 	}
-	attributes := unix.MountAttr{Attr_set: safeAttributes, Attr_clr: unix.MOUNT_ATTR__ATIME}
+	attributes := unix.MountAttr{Attr_set: mountapi.SafeAttributes, Attr_clr: unix.MOUNT_ATTR__ATIME}
 	return os.NewSyscallError("mount_setattr", unix.MountSetattr(b.safeMounts, "", unix.AT_EMPTY_PATH, &attributes))
 }
 
@@ -154,8 +160,8 @@ func (b *Backend) getSource(mountID id.Mount) string {
 	return b.mountsPath[:min(len(b.mountsPath), 220)] + "/" + mountID.String()
 }
 
-// settle removes the mounts that were never published or were replaced, and detaches what remains of ended ones.
-func (b *Backend) settle() error {
+// removeEndedMounts removes the mounts that were never published or were replaced, and detaches what remains of ended ones.
+func (b *Backend) removeEndedMounts() error {
 	table, err := mountinfo.GetMounts(nil)
 	if err != nil {
 		return err
@@ -174,7 +180,8 @@ func (b *Backend) settle() error {
 	}
 	b.inherited = map[id.Mount]kernelMount{}
 	for _, entry := range slices.Backward(table) { // A mount precedes its bind mounts.
-		if mountID, parseErr := id.Parse[id.Mount](filepath.Base(entry.Source)); parseErr == nil && entry.Source == b.getSource(mountID) && entry.FSType == "overlay" {
+		mountID, parseErr := id.Parse[id.Mount](filepath.Base(entry.Source))
+		if parseErr == nil && entry.Source == b.getSource(mountID) && entry.FSType == "overlay" {
 			b.inherited[mountID] = kernelMount{entry.Mountpoint, unix.Mkdev(uint32(entry.Major), uint32(entry.Minor))}
 			// A source that was cut may be another executor's.
 			if !b.hasState(mountID) && (len(b.mountsPath) <= 220 || slices.Contains(b.state.InheritedIDs, mountID)) {
@@ -186,7 +193,7 @@ func (b *Backend) settle() error {
 }
 
 func (b *Backend) hasState(mountID id.Mount) bool {
-	_, err := os.Lstat(filepath.Join(b.state.GetPath(mountID), "upper"))
+	_, err := os.Lstat(b.getUpperPath(mountID))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -228,11 +235,8 @@ func (b *Backend) createDirectory(spec snapshot.Spec, stored record) (int, error
 	if err != nil {
 		return -1, &os.PathError{Op: "open", Path: path, Err: err}
 	}
-	if err = writeRecord(directory, stored); err == nil {
-		err = errors.Join(unix.Mkdirat(directory, "work", 0o700), unix.Mkdirat(directory, "upper", 0o700))
-	}
-	if err == nil {
-		err = unix.Fchownat(directory, "upper", int(spec.UID), int(spec.GID), 0)
+	if err = writeRecord(directory, stored); err == nil && !needsVolume(spec) {
+		err = createUpper(directory, spec)
 	}
 	if err != nil {
 		unix.Close(directory)
@@ -255,8 +259,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 	}
 	m := b.newMount(spec, target)
 	if err := m.create(ctx, spec); err != nil {
-		m.close()
-		return nil, errors.Join(err, b.state.Remove(spec.ID))
+		return nil, errors.Join(err, m.remove())
 	}
 	return m, nil
 }
@@ -272,7 +275,9 @@ func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount
 	}
 	m := b.newMount(spec, target)
 	if err := m.resume(spec); err != nil {
-		m.close()
+		if m.close(); m.volume != nil {
+			m.volume.Close()
+		}
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
 	return m, nil
@@ -285,10 +290,9 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 		if keep(mountID) {
 			continue
 		}
-		upper := filepath.Join(b.state.GetPath(mountID), "upper")
 		inherited, isMounted := b.inherited[mountID]
-		if entries, _ := os.ReadDir(upper); len(entries) > 0 || isMounted && checkUnused(inherited.path, inherited.device) != nil {
-			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "path", inherited.path, "upper_directory", upper)
+		if b.mayHaveChanges(mountID) || isMounted && checkUnused(inherited.path, inherited.device) != nil {
+			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "path", inherited.path, "upper", b.getUpperPath(mountID))
 		} else {
 			errs = append(errs, b.Discard(mountID, inherited.path))
 		}
@@ -324,6 +328,9 @@ func (b *Backend) Close() error {
 		b.background.closeMount(b.safeMounts)
 	}
 	err = errors.Join(err, b.background.syncs.Wait(), b.background.closes.Wait())
+	if b.volumes != nil {
+		b.volumes.Close()
+	}
 	b.state.Close()
 	return err
 }

@@ -5,51 +5,10 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-const safeAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
-
-// createMount returns a detached mount of a new file system. Each option is "key" or "key=value".
-// run makes the call in which the kernel first accesses the file system's sources.
-func createMount(fileSystem string, options []string, attributes int, run func(func() error) error) (int, error) {
-	context, err := unix.Fsopen(fileSystem, unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return -1, fmt.Errorf("open file system type %s: %w", fileSystem, err)
-	}
-	defer unix.Close(context)
-	for _, option := range options {
-		if key, value, ok := strings.Cut(option, "="); ok {
-			err = unix.FsconfigSetString(context, key, value)
-		} else {
-			err = unix.FsconfigSetFlag(context, key)
-		}
-		if err != nil {
-			return -1, fmt.Errorf("set %s option %q: %w%s", fileSystem, option, err, readKernelMessages(context))
-		}
-	}
-	if err := run(func() error { return unix.FsconfigCreate(context) }); err != nil {
-		return -1, fmt.Errorf("create %s file system: %w%s", fileSystem, err, readKernelMessages(context))
-	}
-	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes)
-	return mount, os.NewSyscallError("fsmount", err)
-}
-
-func runDirectly(function func() error) error { return function() }
-
-func readKernelMessages(context int) (messages string) {
-	var buffer [512]byte
-	for {
-		length, _ := unix.Read(context, buffer[:])
-		if length <= 0 {
-			return messages
-		}
-		messages += "; " + strings.TrimSpace(string(buffer[:length]))
-	}
-}
 
 // cloneMount returns a detached bind mount of a descriptor's directory.
 func cloneMount(descriptor int) (int, error) {

@@ -11,9 +11,14 @@ import (
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
-	"github.com/quillfern/snapws/internal/manifest"
-	"github.com/quillfern/snapws/internal/metrics"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
+
+// maxLocatingWorkers overlap the processor cache misses of their lookups. They share one read lock, which limits the gain of more.
+const maxLocatingWorkers = 4
 
 var imageEntriesTotal = metrics.Factory.NewCounterVec(prometheus.CounterOpts{
 	Name: "snapws_overlay_image_entries_total",
@@ -27,8 +32,11 @@ type layer struct {
 	// the tree itself would keep it in memory after the cache has unloaded it.
 	digest     manifest.Digest
 	entryCount int
+	table      *inodeTable
 	segments   []string
-	mount      int
+	// deviceServer shows those of the segments that were incomplete. It is zero if none was.
+	deviceServer id.Segment
+	mount        int
 	// loopDevice is the image's device if loop devices are in use.
 	loopDevice     string
 	referenceCount atomic.Int32
@@ -43,7 +51,11 @@ func acquire(layers []*layer) []*layer {
 }
 
 // isUsableFor reports whether every segment that the layer reads stays intact for as long as base is open.
+// A mount that begins complete does not depend on a device server.
 func (l *layer) isUsableFor(base snapshot.Base) bool {
+	if !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer() {
+		return false
+	}
 	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
 }
 
@@ -51,17 +63,18 @@ func (l *layer) isUsableFor(base snapshot.Base) bool {
 type layerFactory struct {
 	directory string
 	// usesLoopDevices is set where the kernel cannot mount an image from a file of this file
-	// system (before 6.12, or on tmpfs), or cannot stack an overlay on a detached mount (before 6.15).
+	// system (before 6.12, or on tmpfs), cannot stack an overlay on a detached mount (before 6.15), or fails checkShortRead.
 	usesLoopDevices bool
 	background      *background
 }
 
 // createLayer returns a layer with one reference. layout turns the layers below into the tree that has digest.
-func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest, locate erofs.Locator) (*layer, error) {
+func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest, source snapshot.Segments) (*layer, error) {
+	locate, workerCount := erofs.Locator(source.LocateChunkFile), maxLocatingWorkers
 	if f.usesLoopDevices {
-		locate = separateAdjacentChunks(locate)
+		locate, workerCount = separateAdjacentChunks(locate), 1
 	}
-	image, err := layout.Build(locate)
+	image, err := layout.Build(locate, workerCount)
 	if err != nil {
 		return nil, err
 	}
@@ -72,11 +85,11 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 		}
 	}()
 	// addSource returns the name under which the kernel reads file. Mount options are limited to 255 bytes.
-	addSource := func(file *os.File, offset uint64) (_ string, err error) {
+	addSource := func(file *os.File, offset uint64, isVirtual bool) (_ string, err error) {
 		if files = append(files, file); !f.usesLoopDevices {
 			return snapshot.GetDescriptorPath(int(file.Fd())), nil
 		}
-		if file, err = attachLoopDevice(file, offset); err != nil {
+		if file, err = attachLoopDevice(file, offset, isVirtual); err != nil {
 			return "", err
 		}
 		files = append(files, file)
@@ -86,29 +99,31 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	if err != nil {
 		return nil, err
 	}
-	source, err := addSource(imageFile, 0)
+	imagePath, err := addSource(imageFile, 0, false)
 	if err != nil {
 		return nil, err
 	}
-	options := []string{"ro", "source=" + source}
-	var segments []string
+	options := []string{"ro", "source=" + imagePath}
+	l := &layer{digest: digest, entryCount: image.EntryCount, table: newInodeTable(layout)}
 	for _, device := range image.Devices {
 		segment, offset := parseDevice(device)
-		file, err := os.Open(segment)
+		file, isVirtual, err := source.OpenSegment(segment)
+		if isVirtual {
+			l.deviceServer = source.GetDeviceServer()
+		}
 		if err == nil {
-			device, err = addSource(file, offset)
+			device, err = addSource(file, offset, isVirtual)
 		}
 		if err != nil {
 			return nil, err
 		}
-		segments, options = append(segments, segment), append(options, "device="+device)
+		l.segments, options = append(l.segments, segment), append(options, "device="+device)
 	}
-	l := &layer{digest: digest, entryCount: image.EntryCount, segments: segments}
 	l.referenceCount.Store(1)
 	if f.usesLoopDevices {
-		l.loopDevice = source
+		l.loopDevice = imagePath
 	}
-	if l.mount, err = createMount("erofs", options, safeAttributes, runDirectly); err != nil {
+	if l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes); err != nil {
 		return nil, err
 	}
 	return l, nil
@@ -119,10 +134,7 @@ func (f *layerFactory) writeImage(image erofs.Image) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err = file.Write(image.Header); err == nil {
-		_, err = file.Write(image.Body)
-	}
-	if err != nil {
+	if err := image.Write(file); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
@@ -132,7 +144,7 @@ func (f *layerFactory) writeImage(image erofs.Image) (*os.File, error) {
 func (f *layerFactory) openMount(l *layer) (int, error) {
 	if f.usesLoopDevices {
 		// Older kernels cannot clone a detached mount, but mounts of one block device share its superblock.
-		return createMount("erofs", []string{"ro", "source=" + l.loopDevice}, safeAttributes, runDirectly)
+		return mountapi.CreateMount("erofs", []string{"ro", "source=" + l.loopDevice}, mountapi.SafeAttributes)
 	}
 	return cloneMount(l.mount)
 }

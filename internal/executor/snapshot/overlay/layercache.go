@@ -10,8 +10,8 @@ import (
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 const (
@@ -20,8 +20,8 @@ const (
 	maxCachedEntries = 2_000_000
 	idleTimeout      = 10 * time.Minute
 
-	// maxLayerCount keeps the lowerdir option within 255 bytes. It is reached only while merges lag.
-	maxLayerCount = 10
+	// maxLayerCount keeps the lowerdir option within 255 bytes, with an index layer. It is reached only while merges lag.
+	maxLayerCount = 9
 	// minDeltaEntries is the size below which the next mount replaces a delta: writing its entries again costs less than a merge.
 	minDeltaEntries = 64
 	// mergeRatio is how many times larger than all layers above it a layer must be to stay out of a merge.
@@ -52,13 +52,14 @@ type workspaceLayers struct {
 
 	// mutex guards the remaining fields. It is held during a build, so that concurrent mounts share the result.
 	mutex sync.Mutex
-	// stack starts with the base.
-	stack     []*layer
-	isMerging bool
-	isEvicted bool
-	// prepared, if set, is the layout of a base for the tree with preparedDigest.
-	prepared       *erofs.Layout
+	// preparedLayout is that of a base for the tree with preparedDigest, or nil. The next build takes it.
+	preparedLayout *erofs.Layout
 	preparedDigest manifest.Digest
+	// stack starts with the base.
+	stack       []*layer
+	indexLayers map[owner]*indexLayer
+	isMerging   bool
+	isEvicted   bool
 }
 
 func newLayerCache(factory *layerFactory) *layerCache {
@@ -66,14 +67,21 @@ func newLayerCache(factory *layerFactory) *layerCache {
 	return &layerCache{layerFactory: factory, workspaces: workspaces}
 }
 
-// Prepare implements snapshot.Backend.
-func (b *Backend) Prepare(workspaceID id.Workspace, tree manifest.Tree) {
+// PrepareTree implements snapshot.TreePreparer.
+func (b *Backend) PrepareTree(workspaceID id.Workspace, tree manifest.Tree) {
 	w := b.layers.lockWorkspace(workspaceID, tree.Len())
 	defer w.mutex.Unlock()
-	if len(w.stack) == 0 && w.prepared == nil {
+	if len(w.stack) == 0 && (w.preparedLayout == nil || w.preparedDigest != tree.Digest()) {
 		entries, _ := snapshot.NewLayer(manifest.Tree{}, tree)
-		w.prepared, w.preparedDigest = erofs.NewLayout(entries), tree.Digest()
+		w.preparedLayout, w.preparedDigest = erofs.NewLayout(entries), tree.Digest()
 	}
+}
+
+// Prepare implements snapshot.Backend.
+func (b *Backend) Prepare(base snapshot.Base) {
+	layers, _ := b.layers.acquireLayers(base) // The next mount reports a failure.
+	b.layers.prepareIndexLayers(layers, base)
+	b.layers.release(layers...)
 }
 
 // acquireLayers returns the layers that show base, lowest first. The caller releases them.
@@ -88,13 +96,13 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 		}
 	}
 	depth, below := findTopTree(w.stack[:min(depth, maxLayerCount-1)], base)
-	if depth > 1 && w.stack[depth-1].entryCount < minDeltaEntries {
+	if depth > 1 && w.stack[depth-1].entryCount < minDeltaEntries && !w.stack[depth-1].table.isShown.Load() {
 		if lower, ok := base.FindTree(w.stack[depth-2].digest); ok {
 			depth, below = depth-1, lower
 		}
 	}
-	layout := w.prepared
-	if w.prepared = nil; layout == nil || depth > 0 || w.preparedDigest != tree.Digest() {
+	layout := w.preparedLayout
+	if w.preparedLayout = nil; layout == nil || depth > 0 || w.preparedDigest != tree.Digest() {
 		entries, entryCount := snapshot.NewLayer(below, tree)
 		if depth > 0 && entryCount > tree.Len()/2+64 { // The stack holds too little of this generation.
 			depth = 0
@@ -102,7 +110,7 @@ func (c *layerCache) acquireLayers(base snapshot.Base) ([]*layer, error) {
 		}
 		layout = erofs.NewLayout(entries)
 	}
-	top, err := c.createLayer(layout, tree.Digest(), base.LocateChunkFile)
+	top, err := c.createLayer(layout, tree.Digest(), base)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +153,7 @@ func findMergeStart(stack []*layer) int {
 func (c *layerCache) merge(w *workspaceLayers, layers []*layer, start int, base snapshot.Base) {
 	start, below := findTopTree(layers[:start], base)
 	entries, _ := snapshot.NewLayer(below, base.Tree())
-	merged, err := c.createLayer(erofs.NewLayout(entries), base.Tree().Digest(), base.LocateChunkFile)
+	merged, err := c.createLayer(erofs.NewLayout(entries), base.Tree().Digest(), base)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isMerging = false
@@ -174,7 +182,7 @@ func (c *layerCache) lockWorkspace(workspaceID id.Workspace, entryCount int) *wo
 		c.mutex.Lock()
 		w, ok := c.workspaces.Get(workspaceID)
 		if !ok {
-			w = &workspaceLayers{}
+			w = &workspaceLayers{indexLayers: map[owner]*indexLayer{}}
 			c.workspaces.Add(workspaceID, w)
 		}
 		w.lastUse, w.entryCount = time.Now(), entryCount
@@ -209,6 +217,7 @@ func (c *layerCache) evict(now time.Time) {
 	for _, w := range evicted {
 		w.mutex.Lock()
 		w.isEvicted = true
+		c.dropIndexLayers(w, w.listIndexOwners()...)
 		c.replaceLayers(w, 0, len(w.stack))
 		w.mutex.Unlock()
 	}

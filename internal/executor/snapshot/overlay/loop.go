@@ -3,13 +3,13 @@ package overlay
 import (
 	"errors"
 	"os"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/platform/loopdevice"
 )
 
 // shiftedSuffix names a second device over a segment, which omits its first block. No path has this suffix.
@@ -38,29 +38,28 @@ func parseDevice(device string) (segment string, offset uint64) {
 	return device, 0
 }
 
+// checkDirectIO is needed because the kernel drops that flag silently.
+func checkDirectIO(device *os.File) error {
+	status, err := unix.IoctlLoopGetStatus64(int(device.Fd()))
+	if err == nil && status.Flags&unix.LO_FLAGS_DIRECT_IO == 0 {
+		return errors.New("the kernel refused direct I/O")
+	}
+	return err
+}
+
 // attachLoopDevice returns a read-only loop device over file, from offset on. The kernel frees it when its last user closes it.
-func attachLoopDevice(file *os.File, offset uint64) (*os.File, error) {
-	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+// A virtual file needs direct I/O: without it the device serves one request at a time, so one miss would block every read.
+func attachLoopDevice(file *os.File, offset uint64, isVirtual bool) (*os.File, error) {
+	if !isVirtual {
+		return loopdevice.Attach(file, offset, 0, unix.LO_FLAGS_READ_ONLY)
+	}
+	device, err := loopdevice.Attach(file, offset, erofs.BlockSize, unix.LO_FLAGS_READ_ONLY|unix.LO_FLAGS_DIRECT_IO)
 	if err != nil {
 		return nil, err
 	}
-	defer control.Close()
-	for {
-		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
-		if err != nil {
-			return nil, os.NewSyscallError("find a free loop device", err)
-		}
-		device, err := os.Open("/dev/loop" + strconv.Itoa(number))
-		if err != nil {
-			return nil, err
-		}
-		config := unix.LoopConfig{Fd: uint32(file.Fd()), Info: unix.LoopInfo64{Offset: offset, Flags: unix.LO_FLAGS_READ_ONLY | unix.LO_FLAGS_AUTOCLEAR}}
-		if err = unix.IoctlLoopConfigure(int(device.Fd()), &config); err == nil {
-			return device, nil
-		}
+	if err := checkDirectIO(device); err != nil {
 		device.Close()
-		if !errors.Is(err, unix.EBUSY) { // Another process took the device first.
-			return nil, os.NewSyscallError("configure a loop device", err)
-		}
+		return nil, os.NewSyscallError("configure a loop device", err)
 	}
+	return device, nil
 }

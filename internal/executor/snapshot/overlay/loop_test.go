@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
+	"github.com/quillfern/snapws/internal/format/chunk"
 )
 
 // Recent kernels do not merge the reads, so TestAdjacentOffsetsInDifferentSegments cannot fail on them.

@@ -10,11 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
-	"github.com/quillfern/snapws/internal/executor/snapshot/lazyfs"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
 
 // createOverlayWithChanges is createOverlay for a new upper directory, which receives spec.Changes.
@@ -22,61 +19,33 @@ func (b *Backend) createOverlayWithChanges(ctx context.Context, spec snapshot.Sp
 	if len(spec.Changes) == 0 {
 		return b.createOverlay(spec, directory)
 	}
-	create := b.createOverlay
-	if spec.Lazy {
-		create = b.createMetadataOverlay
-	}
-	overlay, err := create(spec, directory)
+	writable := spec
+	writable.ReadOnly = !hasUpperLayer(spec)
+	overlay, err := b.createOverlay(writable, directory)
 	if err != nil {
 		return -1, err
 	}
-	if err = snapshot.WriteChanges(ctx, overlay, spec); err == nil {
+	if err = snapshot.WriteChanges(ctx, overlay, spec); err == nil && spec.ReadOnly {
+		err = os.NewSyscallError("make a mount read-only", unix.MountSetattr(overlay, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY}))
+	}
+	if err == nil {
 		// The changes may have been on disk in the replaced mount, so they must be in this one.
 		err = os.NewSyscallError("syncfs", unix.Syncfs(directory))
 	}
 	if err != nil {
 		b.background.closeOverlay(overlay)
 		return -1, err
-	} else if !spec.Lazy {
-		return overlay, nil
 	}
-	unix.Close(overlay)
-	return b.createOverlay(spec, directory)
-}
-
-// createMetadataOverlay returns an overlay on an image of the base whose file data cannot be read. Writing
-// changes reads none, and through this process's own FUSE server it could hang (see lazyfs.RunWithoutDevices).
-func (b *Backend) createMetadataOverlay(spec snapshot.Spec, directory int) (int, error) {
-	emptySegment := filepath.Join(b.state.GetPath(spec.ID), "empty")
-	if err := os.WriteFile(emptySegment, make([]byte, erofs.BlockSize), 0o600); err != nil {
-		return -1, err
-	}
-	entries, _ := snapshot.NewLayer(manifest.Tree{}, spec.Base.Tree())
-	image, err := b.layers.createLayer(erofs.NewLayout(entries), spec.Base.Tree().Digest(), func(chunk.Hash) (string, int64, bool) { return emptySegment, erofs.BlockSize, true })
-	if err != nil {
-		return -1, err
-	}
-	defer b.layers.release(image)
-	spec.Lazy = false
-	return b.stackOnLayers(spec, directory, []*layer{image})
+	return overlay, nil
 }
 
 // createOverlay returns a detached overlay of the private directory of spec on its base.
 func (b *Backend) createOverlay(spec snapshot.Spec, directory int) (int, error) {
-	if spec.Lazy {
-		lower, err := lazyfs.Serve(spec, func(options []string) (int, error) {
-			return createMount("fuse", append(options, "source="+b.getSource(spec.ID)), safeAttributes, runDirectly)
-		})
-		if err != nil {
-			return -1, err
-		}
-		defer b.background.closeMount(lower)
-		return b.stackOverlay(spec, directory, []int{lower})
-	}
 	layers, err := b.layers.acquireLayers(spec.Base)
 	if err != nil {
 		return -1, err
 	}
+	layers = b.layers.addIndexLayer(layers, spec.Base, owner{spec.UID, spec.GID})
 	defer b.layers.release(layers...)
 	return b.stackOnLayers(spec, directory, layers)
 }
@@ -123,10 +92,13 @@ func (b *Backend) mapOwner(mount int, fileOwner owner) (err error) {
 func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, extraOptions ...string) (int, error) {
 	directoryPath := snapshot.GetDescriptorPath(directory)
 	var lowerPaths []string
-	options, attributes := []string{"source=" + b.getSource(spec.ID), "xino=on"}, safeAttributes
+	options, attributes := []string{"source=" + b.getSource(spec.ID), "xino=on"}, mountapi.SafeAttributes
 	if spec.ReadOnly {
+		attributes |= unix.MOUNT_ATTR_RDONLY
+	}
+	if !hasUpperLayer(spec) {
 		// The empty upper directory still gives the root its owner and mode.
-		lowerPaths, attributes = append(lowerPaths, directoryPath+"/upper"), attributes|unix.MOUNT_ATTR_RDONLY
+		lowerPaths = append(lowerPaths, directoryPath+"/upper")
 	} else {
 		options = append(options, "upperdir="+directoryPath+"/upper", "workdir="+directoryPath+"/work", "redirect_dir=on", "metacopy=on", "index=off")
 		options = append(options, extraOptions...)
@@ -145,9 +117,5 @@ func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, 
 		}
 		lowerPaths = append(lowerPaths, snapshot.GetDescriptorPath(lower))
 	}
-	run := runDirectly
-	if spec.Lazy {
-		run = lazyfs.RunWithoutDevices
-	}
-	return createMount("overlay", append(options, "lowerdir="+strings.Join(lowerPaths, ":")), attributes, run)
+	return mountapi.CreateMount("overlay", append(options, "lowerdir="+strings.Join(lowerPaths, ":")), attributes)
 }

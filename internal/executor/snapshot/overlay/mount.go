@@ -11,16 +11,20 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/executor/snapshot/volume"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 // moveMountBeneath is MOVE_MOUNT_BENEATH, which Linux has since 6.5.
 const moveMountBeneath = 0x200
 
 type mount struct {
-	backend    *Backend
-	id         id.Mount
+	backend *Backend
+	id      id.Mount
+	// isReadOnly says that the overlay has no upper layer.
 	isReadOnly bool
+	sizeLimit  int64
+	base       snapshot.Base
 
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
@@ -33,12 +37,14 @@ type mount struct {
 	device  uint64
 	upper   int
 	scanner *snapshot.Scanner
+	// volume holds the upper directory of a mount that has a size limit.
+	volume *volume.Volume
 	// remounted is closed when the last remount to read-only has finished.
 	remounted chan struct{}
 }
 
 func (b *Backend) newMount(spec snapshot.Spec, target *snapshot.Target) *mount {
-	return &mount{backend: b, id: spec.ID, isReadOnly: spec.ReadOnly, target: target, pin: -1, upper: -1}
+	return &mount{backend: b, id: spec.ID, isReadOnly: !hasUpperLayer(spec), sizeLimit: spec.SizeLimit, base: spec.Base, target: target, pin: -1, upper: -1}
 }
 
 func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
@@ -49,10 +55,15 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	defer unix.Close(directory)
-	if err := m.openUpper(spec.Base); err != nil {
+	if needsVolume(spec) {
+		if m.volume, err = m.backend.volumes.Acquire(m.backend.getUpperPath(m.id), spec.SizeLimit, spec.IsUpdatable); err != nil {
+			return err
+		}
+	}
+	if err := m.openUpper(spec); err != nil {
 		return err
 	}
-	overlay, err := m.backend.createOverlayWithChanges(ctx, spec, directory)
+	overlay, err := m.createOverlay(directory, func(parent int) (int, error) { return m.backend.createOverlayWithChanges(ctx, spec, parent) })
 	if err != nil {
 		return err
 	}
@@ -72,14 +83,6 @@ func (m *mount) closeOverlay(overlay int, err error) error {
 		return err
 	}
 	return unix.Close(overlay)
-}
-
-func (m *mount) openUpper(base snapshot.Base) (err error) {
-	if m.upper, err = unix.Openat(m.backend.safeMounts, m.id.String()+"/upper", unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err != nil {
-		return os.NewSyscallError("open the upper directory", err)
-	}
-	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.upper, Base: base, IsUpper: true})
-	return err
 }
 
 // attach claims the target, stores the record and publishes the overlay.
@@ -155,34 +158,48 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	if m.record, err = m.backend.readRecord(m.id); err != nil {
 		return err
 	}
-	if err := m.openUpper(spec.Base); err != nil {
+	if m.volume, err = m.backend.reopenVolume(m.id); err != nil {
+		return err
+	}
+	if err := m.openUpper(spec); err != nil {
 		return err
 	}
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)
 	inherited, isAttached := m.backend.inherited[m.id]
 	if isAttached = isAttached && err == nil && device == inherited.device; isAttached {
-		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth {
-			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: copy what you need out of the mount, then discard it")
+		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth || m.volume != nil && !m.volume.WasMounted {
+			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: " +
+				"copy what you need out of the mount, then discard it")
 		}
 		if err := m.adoptTarget(); err != nil {
 			return err
 		}
-		if !spec.Lazy {
-			return m.thaw() // The earlier process may have died during an unmount.
+		if !spec.HasDeadLower {
+			return errors.Join(m.thaw(), m.applySizeLimit(spec)) // The earlier process may have died during an unmount.
 		}
 		// The FUSE server died with the earlier process. As far as possible, keep the old overlay off the upper directory.
 		_ = m.freeze()
-		m.releasePin()
+		m.releasePin(nil)
 	}
 	directory, err := unix.Open(m.backend.state.GetPath(m.id), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open the private directory", err)
 	}
 	defer unix.Close(directory)
-	_ = unix.Mkdirat(directory, "work", 0o700) // It exists, unless a power loss dropped it.
-	overlay, err := m.backend.createOverlay(spec, directory)
+	if m.volume != nil {
+		if err := m.volume.PrepareRemount(m.id.String()); err != nil {
+			return err
+		}
+	}
+	overlay, err := m.createOverlay(directory, func(parent int) (int, error) {
+		_ = unix.Mkdirat(parent, "work", 0o700) // It exists, unless a power loss dropped it.
+		return m.backend.createOverlay(spec, parent)
+	})
 	if err != nil {
 		return err
+	}
+	if err := m.applySizeLimit(spec); err != nil {
+		return m.closeOverlay(overlay, err)
 	}
 	if isAttached {
 		err = m.swap(overlay, directory)
@@ -241,7 +258,7 @@ func (m *mount) checkUpper() error {
 		return apierror.New(apierror.NotFound, "mount %s has ended", m.id)
 	}
 	var stat unix.Stat_t
-	if err := unix.Fstat(m.upper, &stat); err != nil || stat.Nlink == 0 {
+	if err := unix.Fstat(m.upper, &stat); err != nil || stat.Nlink == 0 || m.volume != nil && m.volume.IsDeleted() {
 		return apierror.New(apierror.NotFound, "the changes of %q were deleted from the executor's data directory", m.target.Path)
 	}
 	return nil
@@ -251,6 +268,11 @@ func (m *mount) checkUpper() error {
 func (m *mount) checkPublished() error {
 	if err := m.checkUpper(); err != nil {
 		return err
+	}
+	if m.volume != nil {
+		if err := m.volume.CheckIntegrity(); err != nil {
+			return err
+		}
 	}
 	root, ok := openDevice(m.target.Path, m.device)
 	if !ok {

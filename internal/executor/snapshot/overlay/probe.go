@@ -9,12 +9,23 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/chunk"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
+
+// probeSegment is the path of a file that has every chunk at its start.
+type probeSegment string
+
+func (p probeSegment) LocateChunkFile(chunk.Hash) (string, int64, bool) { return string(p), 0, true }
+func (probeSegment) GetDeviceServer() id.Segment                        { return id.Segment{} }
+
+func (probeSegment) OpenSegment(path string) (*os.File, bool, error) {
+	file, err := os.Open(path)
+	return file, false, err
+}
 
 // probe builds a small mount, renames a base directory in it and reads a file. Kernel
 // versions do not tell what is built in, what a container permits, or what the data directory supports.
@@ -31,9 +42,12 @@ func (b *Backend) probe() error {
 		return err
 	}
 	image, err := b.layers.createLayer(erofs.NewLayout(snapshot.Layer{
-		"":    {{Path: "old", Kind: manifest.Directory, Mode: 0o700}},
+		"": {
+			{Path: "old", Kind: manifest.Directory, Mode: 0o700},
+			{Path: "short", Kind: manifest.File, Mode: 0o600, Size: 2 * erofs.BlockSize, Chunks: make([]chunk.Hash, 1)},
+		},
 		"old": {{Path: "old/file", Kind: manifest.File, Mode: 0o600, Size: erofs.BlockSize, Chunks: chunk.Split(content)}},
-	}), manifest.Digest{}, func(chunk.Hash) (string, int64, bool) { return segment, 0, true })
+	}), manifest.Digest{}, probeSegment(segment))
 	if err != nil {
 		return err
 	}
@@ -50,5 +64,30 @@ func (b *Backend) probe() error {
 	if err == nil && !bytes.Equal(actual, content) {
 		err = errors.New("a test mount returned wrong data")
 	}
-	return err
+	if err != nil || b.layers.usesLoopDevices {
+		return err
+	}
+	return checkShortRead(snapshot.GetDescriptorPath(overlay) + "/short")
 }
+
+// checkShortRead fails unless the kernel refuses to read path, a file of two blocks whose device has one.
+// Without Linux commit eade54040384, a file-backed image pads a short read of its device with zeros and caches
+// them. Killing a reader causes such a read, and other runs then get the zeros. See journal/kernel-checks.md.
+var checkShortRead = func(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	switch _, err := file.ReadAt(make([]byte, erofs.BlockSize), erofs.BlockSize); {
+	case err == nil:
+		return errors.New("this kernel pads short reads of a file-backed EROFS image with zeros (fixed by Linux commit eade54040384)")
+	case errors.Is(err, unix.EIO):
+		return nil
+	default:
+		return err
+	}
+}
+
+// UsesLoopDevices reports whether images are attached through loop devices, which makes first reads slower.
+func (b *Backend) UsesLoopDevices() bool { return b.layers.usesLoopDevices }

@@ -12,7 +12,8 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/executor/snapshot/volume"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // Unmount implements snapshot.Mount.
@@ -42,7 +43,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		return err
 	}
 	err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check) // Nothing can change now.
-	if err == nil && publishSuccessor != nil {
+	if m.base.HandOverMount(m.pin); err == nil && publishSuccessor != nil {
 		err = publishSuccessor()
 	}
 	if err != nil {
@@ -54,8 +55,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 			m.target.RemoveDirectory()
 		}
 	}
-	m.close()
-	if err := m.backend.state.Remove(m.id); err != nil {
+	if err := m.remove(); err != nil {
 		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)
 	}
 	return nil
@@ -109,6 +109,8 @@ func (m *mount) freeze() error {
 		case <-remounted:
 			if errors.Is(err, unix.EBUSY) {
 				return apierror.New(apierror.Busy, "%q is in use: a file is open for writing", m.target.Path)
+			} else if err != nil && m.volume != nil && (errors.Is(err, unix.EROFS) || m.volume.CheckIntegrity() != nil) {
+				return nil //nolint:nilerr // A volume that has lost a write fails the sync, and refuses writes by itself.
 			}
 			return err
 		case <-time.After(delay):
@@ -129,9 +131,16 @@ func (m *mount) thaw() error {
 	return reconfigure(m.pin, "rw")
 }
 
-func (m *mount) releasePin() {
-	if pin, remounted := m.pin, m.remounted; pin >= 0 {
+// releasePin closes the pin in the background, and then releases ended, unless it is nil.
+func (m *mount) releasePin(ended *volume.Volume) {
+	if pin, remounted := m.pin, m.remounted; pin >= 0 || ended != nil {
 		m.backend.background.syncs.Go(func() error {
+			if ended != nil {
+				defer ended.Release()
+			}
+			if pin < 0 {
+				return nil
+			}
 			if remounted != nil {
 				<-remounted
 			}
@@ -141,8 +150,19 @@ func (m *mount) releasePin() {
 	m.pin, m.remounted = -1, nil
 }
 
+// remove deletes the mount's files, and closes it.
+func (m *mount) remove() error {
+	if m.volume != nil && m.pin >= 0 {
+		m.volume.Detach()
+	}
+	err := m.backend.state.Remove(m.id)
+	m.releasePin(m.volume)
+	m.close()
+	return err
+}
+
 func (m *mount) close() {
-	m.releasePin()
+	m.releasePin(nil)
 	if m.upper >= 0 {
 		unix.Close(m.upper)
 	}

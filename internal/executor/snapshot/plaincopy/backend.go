@@ -23,11 +23,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/durable"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 // Name is the name of this backend.
@@ -76,14 +75,14 @@ func Open(directory string) (*Backend, error) {
 	}
 	b := &Backend{state: state, bootID: string(bootID), closing: make(chan struct{})}
 	for _, mountID := range state.InheritedIDs {
-		if err := b.settle(mountID); err != nil {
+		if err := b.finishInterruptedPublish(mountID); err != nil {
 			slog.Warn("cannot examine a mount", "mount", mountID, "error", err)
 		}
 	}
 	return b, nil
 }
 
-func (b *Backend) settle(mountID id.Mount) error {
+func (b *Backend) finishInterruptedPublish(mountID id.Mount) error {
 	stored, err := b.readRecord(mountID)
 	if errors.Is(err, fs.ErrNotExist) {
 		return b.state.Remove(mountID)
@@ -207,7 +206,15 @@ func (b *Backend) Discard(mountID id.Mount, _ string) error {
 }
 
 // Prepare implements snapshot.Backend. A copy has nothing to prepare.
-func (*Backend) Prepare(id.Workspace, manifest.Tree) {}
+func (*Backend) Prepare(snapshot.Base) {}
+
+// PrepareSizeLimits implements snapshot.Backend.
+func (*Backend) PrepareSizeLimits(int64) error {
+	return errors.New("a mount of the copy backend is an ordinary directory")
+}
+
+// GuardAllocation implements snapshot.Backend. The file system itself reserves the blocks of a copy's writes.
+func (*Backend) GuardAllocation(_ int64, allocate func() error) error { return allocate() }
 
 // RetireSegment implements snapshot.Backend. Copies do not depend on segments.
 func (b *Backend) RetireSegment(string) {}

@@ -15,7 +15,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
 )
 
 // syncDelay spares the disk the copies of runs that end at once.
@@ -25,17 +25,21 @@ type mount struct {
 	backend *Backend
 	id      id.Mount
 
+	isReadOnly bool
+
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
 	record record
 	// target is nil after the mount has ended.
-	target  *snapshot.Target
-	root    int
-	scanner *snapshot.Scanner
-	ended   chan struct{}
+	target          *snapshot.Target
+	root            int
+	scanner         *snapshot.Scanner
+	baseDirectories snapshot.BaseDirectories
+	ended           chan struct{}
 }
 
 func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
+	m.isReadOnly = spec.ReadOnly
 	replaced, _ := spec.Replaces.(*mount)
 	if replaced != nil {
 		replaced.mutex.Lock()
@@ -60,7 +64,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return os.NewSyscallError("syncfs", err)
 	}
 	m.record.UnsyncedBoot = ""
-	if err := m.backend.writeRecord(m.id, m.record); err != nil {
+	if err := errors.Join(m.syncBaseDirectories(), m.backend.writeRecord(m.id, m.record)); err != nil {
 		return err
 	}
 	return replaced.end(ctx, spec.CheckReplaced, func() error {
@@ -107,9 +111,7 @@ func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 		err = unix.EPERM // Another user swapped the directory.
 	}
 	if err == nil {
-		// These keep the parent's group and default ACL from spreading into the snapshot.
-		_ = unix.Fremovexattr(m.root, "system.posix_acl_default")
-		err = errors.Join(unix.Fchmod(m.root, 0o700), unix.Fchown(m.root, -1, os.Getegid()))
+		err = errors.Join(snapshot.ClearInheritance(m.root), unix.Fchown(m.root, -1, os.Getegid()))
 	}
 	if err == nil {
 		m.record.Identity, err = snapshot.GetIdentity(m.root, "")
@@ -120,7 +122,13 @@ func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 	if err := m.backend.writeRecord(m.id, m.record); err != nil {
 		return err
 	}
+	if spec.BeforeCopy != nil {
+		spec.BeforeCopy(filepath.Join(filepath.Dir(m.target.Path), getScratchName(m.id)))
+	}
 	if err := m.scanner.Populate(ctx, spec); err != nil {
+		return err
+	}
+	if err := m.saveBaseDirectories(spec); err != nil {
 		return err
 	}
 	owner := ownership{UID: spec.UID, GID: spec.GID, Mode: 0o700}
@@ -149,19 +157,24 @@ func (m *mount) openRoot(name string, base snapshot.Base) (err error) {
 }
 
 func (m *mount) resume(spec snapshot.Spec) error {
+	m.isReadOnly = spec.ReadOnly
 	if m.hasName(getHiddenName(m.id)) {
 		if err := m.rename(getHiddenName(m.id), m.target.Name, unix.RENAME_NOREPLACE); err != nil {
 			return err
 		}
 	}
 	if m.record.UnsyncedBoot != "" && m.record.UnsyncedBoot != m.backend.bootID {
-		return errors.New("the machine stopped before the snapshot was on disk, so lost data cannot be told from changes: copy what you need out of the directory, then discard the mount")
+		return errors.New("the machine stopped before the snapshot was on disk, so lost data cannot be told from changes: " +
+			"copy what you need out of the directory, then discard the mount")
 	}
+	m.loadBaseDirectories()
 	err := m.openRoot(m.target.Name, spec.Base)
 	if identity, _ := snapshot.GetIdentity(m.root, ""); errors.Is(err, unix.ENOENT) || err == nil && identity != m.record.Identity {
 		return m.target.NewMissingError()
+	} else if err != nil {
+		return err
 	}
-	return err
+	return m.attachReadOnlyBind()
 }
 
 // startSync flushes the copy in the background. Until then, a power loss can
@@ -190,7 +203,7 @@ func (m *mount) sync() error {
 	root, err := unix.FcntlInt(uintptr(m.root), unix.F_DUPFD_CLOEXEC, 0)
 	m.mutex.Unlock()
 	if err == nil {
-		err = unix.Syncfs(root)
+		err = errors.Join(unix.Syncfs(root), m.syncBaseDirectories())
 		unix.Close(root)
 	}
 	m.mutex.Lock()
@@ -209,9 +222,16 @@ func (m *mount) hasName(name string) bool {
 	return err == nil && identity == m.record.Identity
 }
 
+// rename renames the mount's directory. A read-only bind mount covers it only under the target's name.
 func (m *mount) rename(from, to string, flags uint) error {
+	if err := m.detachReadOnlyBind(); err != nil {
+		return err
+	}
 	if err := unix.Renameat2(m.target.Parent, from, m.target.Parent, to, flags); err != nil {
-		return snapshot.NewPathError(fmt.Sprintf("rename %q to", from), filepath.Join(filepath.Dir(m.target.Path), to), err)
+		return errors.Join(snapshot.NewPathError(fmt.Sprintf("rename %q to", from), filepath.Join(filepath.Dir(m.target.Path), to), err), m.attachReadOnlyBind())
+	}
+	if err := m.attachReadOnlyBind(); err != nil {
+		return errors.Join(err, unix.Renameat2(m.target.Parent, to, m.target.Parent, from, unix.RENAME_NOREPLACE))
 	}
 	return nil
 }
@@ -236,14 +256,18 @@ func (m *mount) checkUnused(ctx context.Context) error {
 	if err := m.checkPublished(); err != nil {
 		return err
 	}
-	return snapshot.RetryWhileBusy(ctx, func() error { return usage.Check(m.root, m.target.Path) })
+	return snapshot.RetryWhileBusy(ctx, func() error { return usage.CheckChild(m.target.Parent, m.target.Path) })
 }
 
 // Capture implements snapshot.Mount.
 func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
+	capture, err := snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
+	if err == nil {
+		capture.BaseDirectories = m.baseDirectories
+	}
+	return capture, err
 }
 
 // Unmount implements snapshot.Mount.
@@ -258,6 +282,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	if m.target != nil && check == nil && publishSuccessor == nil && m.checkPublished() != nil {
 		return m.remove()
 	}
+	check = m.addBaseDirectories(check)
 	// Hiding the directory disturbs its users, so first check that it is likely to succeed.
 	if err := m.checkUnused(ctx); err != nil {
 		return err
@@ -269,7 +294,8 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	if err := m.rename(m.target.Name, hiddenName, unix.RENAME_NOREPLACE); err != nil {
 		return err
 	}
-	err := snapshot.RetryWhileBusy(ctx, func() error { return usage.Check(m.root, filepath.Join(filepath.Dir(m.target.Path), hiddenName)) })
+	hiddenPath := filepath.Join(filepath.Dir(m.target.Path), hiddenName)
+	err := snapshot.RetryWhileBusy(ctx, func() error { return usage.CheckChild(m.target.Parent, hiddenPath) })
 	if err == nil {
 		err = m.scanner.Check(ctx, snapshot.CaptureOptions{}, check)
 	}
@@ -301,6 +327,9 @@ func (m *mount) remove() error {
 		if err := snapshot.RemoveTree(m.target.Parent, scratchName); err != nil {
 			return snapshot.NewPathError("delete the copy beside", m.target.Path, err)
 		}
+	}
+	if err := snapshot.RemoveTree(m.target.Parent, getUpdateName(m.id)); err != nil {
+		slog.Warn("cannot delete the journal of a live rebase", "mount", m.id, "error", err)
 	}
 	return m.backend.state.Remove(m.id)
 }

@@ -9,14 +9,18 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
-	"github.com/quillfern/snapws/internal/id"
+	"github.com/quillfern/snapws/internal/format/id"
 )
+
+// endedPrefix starts the name of an ended mount's directory under mounts/.
+const endedPrefix = "ended-"
 
 // Directory holds mounts/ID for each mount, and trash/.
 type Directory struct {
@@ -25,6 +29,10 @@ type Directory struct {
 	InheritedIDs []id.Mount
 	wake         chan struct{}
 	group        sync.WaitGroup
+
+	mutex sync.Mutex
+	// endedPaths holds the directories under mounts/ that wait for deletion.
+	endedPaths []string
 }
 
 // ListMounts returns the mounts that have state under path.
@@ -42,15 +50,32 @@ func ListMounts(path string) ([]id.Mount, error) {
 	return mountIDs, err
 }
 
-// Open creates or opens the directory, and closes it to other users.
+// Open creates or opens the directory, and closes it to other users. New mounts inherit nothing from its ancestors.
 func Open(path string) (*Directory, error) {
 	err := errors.Join(os.MkdirAll(filepath.Join(path, "mounts"), 0o700), os.MkdirAll(filepath.Join(path, "trash"), 0o700), os.Chmod(path, 0o700))
 	if err != nil {
 		return nil, err
 	}
+	mounts, err := os.Open(filepath.Join(path, "mounts"))
+	if err != nil {
+		return nil, err
+	}
+	defer mounts.Close()
+	if err := snapshot.ClearInheritance(int(mounts.Fd())); err != nil {
+		return nil, fmt.Errorf("clear the ACLs and the set-group-ID bit of %q: %w", mounts.Name(), err)
+	}
 	d := &Directory{path: path, wake: make(chan struct{}, 1)}
 	if d.InheritedIDs, err = ListMounts(path); err != nil {
 		return nil, err
+	}
+	names, err := mounts.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, endedPrefix) {
+			d.endedPaths = append(d.endedPaths, filepath.Join(mounts.Name(), name))
+		}
 	}
 	d.wake <- struct{}{}
 	d.group.Go(func() {
@@ -69,10 +94,20 @@ func (d *Directory) GetPath(mountID id.Mount) string {
 }
 
 // Remove atomically ends a mount's private directory, if it exists.
+//
+// It renames the directory in place. A rename into another directory takes a lock of the whole file system,
+// which overlayfs holds while it waits for the FUSE server of any executor there. See journal/partial-failures.md.
 func (d *Directory) Remove(mountID id.Mount) error {
-	if err := d.MoveToTrash(unix.AT_FDCWD, d.GetPath(mountID)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	endedPath := filepath.Join(d.path, "mounts", endedPrefix+id.New[id.Mount]().String())
+	if err := unix.Rename(d.GetPath(mountID), endedPath); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("remove %q: %w", d.GetPath(mountID), err)
 	}
+	d.mutex.Lock()
+	d.endedPaths = append(d.endedPaths, endedPath)
+	d.mutex.Unlock()
+	d.wakeCleaner()
 	return nil
 }
 
@@ -81,11 +116,15 @@ func (d *Directory) MoveToTrash(parent int, name string) error {
 	if err := unix.Renameat(parent, name, unix.AT_FDCWD, filepath.Join(d.path, "trash", id.New[id.Mount]().String())); err != nil {
 		return err
 	}
+	d.wakeCleaner()
+	return nil
+}
+
+func (d *Directory) wakeCleaner() {
 	select {
 	case d.wake <- struct{}{}:
 	default:
 	}
-	return nil
 }
 
 func (d *Directory) emptyTrash() error {
@@ -97,6 +136,19 @@ func (d *Directory) emptyTrash() error {
 	names, err := trash.Readdirnames(0)
 	for _, name := range names {
 		err = errors.Join(err, snapshot.RemoveTree(int(trash.Fd()), name))
+	}
+	// RemoveTree crosses no mount point, so it cannot be given an absolute path.
+	mounts, openErr := os.Open(filepath.Join(d.path, "mounts"))
+	if openErr != nil {
+		return errors.Join(err, openErr)
+	}
+	defer mounts.Close()
+	d.mutex.Lock()
+	endedPaths := d.endedPaths
+	d.endedPaths = nil
+	d.mutex.Unlock()
+	for _, path := range endedPaths {
+		err = errors.Join(err, snapshot.RemoveTree(int(mounts.Fd()), filepath.Base(path)))
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 const (
 	listmountRoot        = math.MaxUint64
 	statmountSuperblock  = 1
+	statmountMount       = 2
 	getNextNamespace     = 0x8010b70b
 	getPreviousNamespace = 0x8010b70c
 )
@@ -27,30 +28,33 @@ type mountRequest struct {
 }
 
 type namespaceInfo struct {
-	_           [2]uint32
-	namespaceID uint64
+	// mountCount leaves out the topmost mount.
+	_, mountCount uint32
+	namespaceID   uint64
 }
 
 type mountStatus struct {
 	_            [2]uint64
 	major, minor uint32
-	_            [61]uint64
+	_            [3]uint64
+	parentID     uint64
+	_            [57]uint64
 }
 
 // countMounts returns the number of mounts of each device, in all namespaces.
 func countMounts(cache *deviceCache) (map[device]int, error) {
-	namespaceIDs, err := listNamespaceIDs()
+	namespaces, err := listNamespaceInfos()
 	counts := map[device]int{}
-	for _, namespaceID := range namespaceIDs {
+	for _, namespace := range namespaces {
 		if err == nil {
-			err = addMounts(counts, cache, namespaceID)
+			err = addMounts(counts, cache, namespace)
 		}
 	}
 	return counts, err
 }
 
-func listNamespaceIDs() ([]uint64, error) {
-	namespaceIDs := []uint64{0} // 0 is the caller's namespace.
+func listNamespaceInfos() ([]namespaceInfo, error) {
+	namespaces := []namespaceInfo{{}} // ID 0 is the caller's namespace.
 	for _, direction := range []uintptr{getNextNamespace, getPreviousNamespace} {
 		current, err := unix.Open("/proc/self/ns/mnt", unix.O_CLOEXEC, 0)
 		if err != nil {
@@ -65,45 +69,83 @@ func listNamespaceIDs() ([]uint64, error) {
 			} else if errno != 0 {
 				return nil, errno
 			}
-			current, namespaceIDs = int(next), append(namespaceIDs, info.namespaceID)
+			current, namespaces = int(next), append(namespaces, info)
 		}
 	}
-	return namespaceIDs, nil
+	return namespaces, nil
 }
 
-func addMounts(counts map[device]int, cache *deviceCache, namespaceID uint64) error {
-	var mountID uint64
-	for capacity := minListedCount; ; capacity = min(8*capacity, maxListedCount) {
-		mountIDs := make([]uint64, capacity)
-		request := mountRequest{size: mountRequestSize, mountID: listmountRoot, parameter: mountID, namespaceID: namespaceID}
-		count, _, errno := unix.Syscall6(unix.SYS_LISTMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&mountIDs[0])), uintptr(capacity), 0, 0, 0)
-		if errors.Is(errno, unix.ENOENT) {
-			return nil // The namespace has just ended.
-		} else if errno != 0 {
-			return errno
-		}
-		for _, mountID = range mountIDs[:count] {
-			mountDevice, err := getDevice(cache, namespaceID, mountID)
-			if err == nil {
-				counts[mountDevice]++
-			} else if !errors.Is(err, unix.ENOENT) { // ENOENT means that the mount has just ended.
-				return err
-			}
-		}
-		if int(count) < capacity {
-			return nil
+func addMounts(counts map[device]int, cache *deviceCache, namespace namespaceInfo) error {
+	mountIDs, err := listMountIDs(namespace.namespaceID, listmountRoot)
+	if err == nil && len(mountIDs) > 0 && int(namespace.mountCount) > len(mountIDs) {
+		// The kernel takes the first mount on another namespace's initramfs for its root. That may be a /dev which was left there.
+		mountIDs, err = listFromTopMount(namespace.namespaceID, mountIDs)
+	}
+	if err != nil {
+		return err
+	}
+	for _, mountID := range mountIDs {
+		mountDevice, err := getDevice(cache, namespace.namespaceID, mountID)
+		if err == nil {
+			counts[mountDevice]++
+		} else if !errors.Is(err, unix.ENOENT) { // ENOENT means that the mount has just ended.
+			return err
 		}
 	}
+	return nil
+}
+
+// listMountIDs returns the mounts below parentID.
+func listMountIDs(namespaceID, parentID uint64) (mountIDs []uint64, _ error) {
+	request := mountRequest{size: mountRequestSize, mountID: parentID, namespaceID: namespaceID}
+	for capacity := minListedCount; ; capacity = min(8*capacity, maxListedCount) {
+		page := make([]uint64, capacity)
+		count, _, errno := unix.Syscall6(unix.SYS_LISTMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&page[0])), uintptr(capacity), 0, 0, 0)
+		if errors.Is(errno, unix.ENOENT) {
+			return nil, nil // The namespace has just ended.
+		} else if errno != 0 {
+			return nil, errno
+		}
+		if mountIDs = append(mountIDs, page[:count]...); int(count) < capacity {
+			return mountIDs, nil
+		}
+		request.parameter = page[count-1]
+	}
+}
+
+// listFromTopMount returns the mounts below the topmost ancestor of mountIDs, which is its own parent.
+func listFromTopMount(namespaceID uint64, mountIDs []uint64) ([]uint64, error) {
+	for _, mountID := range mountIDs {
+		status, err := getMountStatus(namespaceID, mountID, statmountMount)
+		for err == nil && status.parentID != mountID {
+			mountID = status.parentID
+			status, err = getMountStatus(namespaceID, mountID, statmountMount)
+		}
+		if err == nil {
+			return listMountIDs(namespaceID, mountID)
+		} else if !errors.Is(err, unix.ENOENT) {
+			return nil, err
+		}
+	}
+	return nil, nil // The namespace has just ended.
+}
+
+func getMountStatus(namespaceID, mountID, fields uint64) (status mountStatus, _ error) {
+	request := mountRequest{size: mountRequestSize, mountID: mountID, parameter: fields, namespaceID: namespaceID}
+	_, _, errno := unix.Syscall6(unix.SYS_STATMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&status)), unsafe.Sizeof(status), 0, 0, 0)
+	if errno != 0 {
+		return status, errno
+	}
+	return status, nil
 }
 
 func getDevice(cache *deviceCache, namespaceID, mountID uint64) (device, error) {
 	if cached, ok := cache.get(mountID); ok {
 		return cached, nil
 	}
-	var status mountStatus
-	request := mountRequest{size: mountRequestSize, mountID: mountID, parameter: statmountSuperblock, namespaceID: namespaceID}
-	if _, _, errno := unix.Syscall6(unix.SYS_STATMOUNT, uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&status)), unsafe.Sizeof(status), 0, 0, 0); errno != 0 {
-		return device{}, errno
+	status, err := getMountStatus(namespaceID, mountID, statmountSuperblock)
+	if err != nil {
+		return device{}, err
 	}
 	mountDevice := device{int(status.major), int(status.minor)}
 	cache.add(mountID, mountDevice)

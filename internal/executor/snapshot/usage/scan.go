@@ -30,6 +30,11 @@ const (
 // mount operation needs. One scan answers all that were waiting, and the pauses bound the share of
 // time in which scans hold that lock, at any rate of unmounts (journal/unmount.md).
 //
+// The lock is the machine's, so a state for each process does not bound it: with scans of their own, 300 executors on one
+// kernel collapsed at 6,600 mounts. It is a System V segment because unrelated executors share no directory, and a file in /dev/shm
+// could be truncated under the mapping. Sharing is only an optimization: a process that cannot attach,
+// or that has its own IPC namespace as in a container, scans for itself and gets the same answers.
+//
 // Only the scan numbers decide a result. The clock only spaces the scans, which may overlap.
 // The state is in shared memory, which a reboot removes, and a process may die between any two writes.
 type scanState struct {

@@ -8,6 +8,7 @@ package usage
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -34,12 +35,17 @@ var (
 
 // Check returns busy if the directory, which is open as descriptor and is at path, is in use.
 // For the root of a mount it skips the processes of this namespace, which umount(2) detects faster.
-func Check(descriptor int, path string) error {
+func Check(descriptor int, path string) error { return checkPath(descriptor, path, false) }
+
+// CheckChild is Check for the directory at path in the file system of parent, even if a read-only bind mount covers it.
+func CheckChild(parent int, path string) error { return checkPath(parent, path, true) }
+
+func checkPath(descriptor int, path string, isParent bool) error {
 	var stat unix.Statx_t
 	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat); err != nil {
 		return os.NewSyscallError("statx", err)
 	}
-	if stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && getScanState().isOnlyMount(device{int(stat.Dev_major), int(stat.Dev_minor)}) {
+	if !isParent && stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && getScanState().isOnlyMount(device{int(stat.Dev_major), int(stat.Dev_minor)}) {
 		return nil
 	}
 	own := &request{mountID: int(stat.Mnt_id), path: path}
@@ -82,6 +88,8 @@ func isWithin(path, directory string) bool {
 	return ok && (rest == "" || rest[0] == '/' || directory == "/")
 }
 
+func isWritable(mount *mountinfo.Info) bool { return strings.HasPrefix(mount.Options, "rw") }
+
 // check examines every namespace. The first is this process's own.
 func (r *request) check(namespaces []*namespace) error {
 	ownMounts := namespaces[0].mounts
@@ -92,9 +100,16 @@ func (r *request) check(namespaces []*namespace) error {
 	if isMountRoot {
 		mountPoint = locate(ownMounts[mount.Parent], r.path)
 	}
+	// Every bind mount of a directory that its own read-only bind mount covers is read-only too, and counts nevertheless.
+	isCovered := !isMountRoot && slices.ContainsFunc(namespaces[0].mountsByDevice[directory.device], func(other *mountinfo.Info) bool {
+		return other.Mountpoint == r.path && !isWritable(other)
+	})
+	if isCovered {
+		mountPoint = directory
+	}
 	for index, n := range namespaces {
 		for _, other := range n.mountsByDevice[directory.device] {
-			if isWithin(other.Root, directory.path) && strings.HasPrefix(other.Options, "rw") && locate(n.mounts[other.Parent], other.Mountpoint) != mountPoint {
+			if isWithin(other.Root, directory.path) && (isCovered || isWritable(other)) && locate(n.mounts[other.Parent], other.Mountpoint) != mountPoint {
 				return apierror.New(apierror.Busy, "%q is in use: it is bind-mounted at %q in the mount namespace of %s", r.path, other.Mountpoint, n.processes[0])
 			}
 		}

@@ -14,6 +14,7 @@ import (
 const (
 	payloadCommand = 1
 	payloadChange  = 2
+	payloadCheck   = 3 // since format version 2 of the state
 )
 
 // StateMachine is the replicated state.
@@ -26,6 +27,12 @@ type StateMachine interface {
 	Reload(reader pebble.Reader) error
 }
 
+// A Fencer is a StateMachine that must know where acknowledged entries may have been lost.
+type Fencer interface {
+	// FenceHoldings is Apply for an entry that removes a member that was declared lost.
+	FenceHoldings(batch *pebble.Batch, index uint64) error
+}
+
 // Result is the outcome of the entry at Term and Index.
 type Result struct {
 	Term, Index uint64
@@ -36,6 +43,25 @@ type Result struct {
 // NewCommandEntry returns an entry that carries a copy of command to StateMachine.Apply.
 func NewCommandEntry(command []byte) *raftpb.Entry {
 	return &raftpb.Entry{Data: append([]byte{payloadCommand}, command...)}
+}
+
+// EncodeCommandEntry is NewCommandEntry for the encoding of command, without the copy.
+func EncodeCommandEntry(command proto.Message) (*raftpb.Entry, error) {
+	data, err := proto.MarshalOptions{}.MarshalAppend([]byte{payloadCommand}, command)
+	return &raftpb.Entry{Data: data}, err
+}
+
+// NewCheckEntry returns an entry with no effect on the state, at which the members compare their rows from startKey on.
+func NewCheckEntry(startKey []byte) *raftpb.Entry {
+	return &raftpb.Entry{Data: append([]byte{payloadCheck}, startKey...)}
+}
+
+// DecodeCheckEntry is the inverse of NewCheckEntry.
+func DecodeCheckEntry(entry *raftpb.Entry) (startKey []byte, isCheck bool) {
+	if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == payloadCheck {
+		return data[1:], true
+	}
+	return nil, false
 }
 
 // newChangeEntry marks all but boot IDs as Raft configuration changes, so that Raft admits one at a time.
@@ -62,7 +88,7 @@ func decodeEntry(entry *raftpb.Entry) (command []byte, change *pb.MembershipChan
 		payload = wrapper.GetContext()
 	}
 	switch {
-	case len(payload) == 0:
+	case len(payload) == 0, payload[0] == payloadCheck:
 		return nil, nil, nil
 	case payload[0] == payloadCommand:
 		return payload[1:], nil, nil
@@ -72,6 +98,10 @@ func decodeEntry(entry *raftpb.Entry) (command []byte, change *pb.MembershipChan
 	default:
 		return nil, nil, fmt.Errorf("payload kind %d was written by a newer version of snapws", payload[0])
 	}
+}
+
+func removesLostMember(configuration *pb.Configuration, change *pb.MembershipChange) bool {
+	return change.GetKind() == pb.MembershipChangeKind_MEMBERSHIP_CHANGE_KIND_REMOVE_LOST && findMember(configuration, change.GetMember().GetId()) != nil
 }
 
 // ApplyEntries applies committed entries to batch, skipping those that applied already covers. The
@@ -91,6 +121,8 @@ func ApplyEntries(machine StateMachine, batch *pebble.Batch, applied *pb.Applied
 		command, change, err := decodeEntry(entry)
 		if command != nil {
 			result.Value, err = machine.Apply(batch, next, configuration.GetMembership(), command)
+		} else if fencer, ok := machine.(Fencer); ok && err == nil && removesLostMember(configuration, change) {
+			err = fencer.FenceHoldings(batch, next)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("apply entry %d: %w", next, err)

@@ -48,14 +48,18 @@ func TestMembershipChanges(t *testing.T) {
 		steps          []step
 		expectedVoters int
 	}{
-		"replace a member":            {"abc", []step{{"ADD", 4, 'a', ""}, {"MARK_LEAVING", 1, 0, ""}, {"PROMOTE", 4, 0, ""}, {"REMOVE", 1, 0, ""}}, 3},
-		"joining members count":       {"abc", []step{{"ADD", 4, 'a', ""}, {"ADD", 5, 'a', `zone "a" would hold 3 of 5`}}, 3},
-		"promotions keep the balance": {"abc", []step{{"ADD", 4, 'a', ""}, {"ADD", 5, 'b', ""}, {"ADD", 6, 'a', ""}, {"PROMOTE", 4, 0, ""}, {"PROMOTE", 6, 0, "3 of 5"}}, 4},
-		"removals keep the balance":   {"abca", []step{{"MARK_LEAVING", 2, 0, "2 of 3"}, {"REMOVE", 2, 0, "2 of 3"}, {"REMOVE_LOST", 2, 0, ""}}, 3},
-		"leave a single zone":         {"aa", []step{{"ADD", 3, 'b', ""}, {"PROMOTE", 3, 0, ""}, {"ADD", 4, 'a', "3 of 4"}}, 3},
-		"cancel a join":               {"abc", []step{{"ADD", 4, 'a', ""}, {"MARK_LEAVING", 4, 0, ""}, {"ADD", 4, 'a', "cannot be reused"}}, 3},
-		"repeats":                     {"abc", []step{{"ADD", 1, 'a', ""}, {"PROMOTE", 1, 0, ""}, {"REMOVE", 1, 0, ""}, {"REMOVE", 1, 0, ""}}, 2},
-		"bad members":                 {"a", []step{{"ADD", 0, 'a', "needs an address and an ID"}, {"ADD", 1, 'b', "shares its ID"}, {"PROMOTE", 7, 0, "no member"}, {"REMOVE", 1, 0, "at least one voter"}}, 1},
+		"replace a member":      {"abc", []step{{"ADD", 4, 'a', ""}, {"MARK_LEAVING", 1, 0, ""}, {"PROMOTE", 4, 0, ""}, {"REMOVE", 1, 0, ""}}, 3},
+		"joining members count": {"abc", []step{{"ADD", 4, 'a', ""}, {"ADD", 5, 'a', `zone "a" would hold 3 of 5`}}, 3},
+		"promotions keep the balance": {"abc", []step{
+			{"ADD", 4, 'a', ""}, {"ADD", 5, 'b', ""}, {"ADD", 6, 'a', ""}, {"PROMOTE", 4, 0, ""}, {"PROMOTE", 6, 0, "3 of 5"},
+		}, 4},
+		"removals keep the balance": {"abca", []step{{"MARK_LEAVING", 2, 0, "2 of 3"}, {"REMOVE", 2, 0, "2 of 3"}, {"REMOVE_LOST", 2, 0, ""}}, 3},
+		"leave a single zone":       {"aa", []step{{"ADD", 3, 'b', ""}, {"PROMOTE", 3, 0, ""}, {"ADD", 4, 'a', "3 of 4"}}, 3},
+		"cancel a join":             {"abc", []step{{"ADD", 4, 'a', ""}, {"MARK_LEAVING", 4, 0, ""}, {"ADD", 4, 'a', "cannot be reused"}}, 3},
+		"repeats":                   {"abc", []step{{"ADD", 1, 'a', ""}, {"PROMOTE", 1, 0, ""}, {"REMOVE", 1, 0, ""}, {"REMOVE", 1, 0, ""}}, 2},
+		"bad members": {"a", []step{
+			{"ADD", 0, 'a', "needs an address and an ID"}, {"ADD", 1, 'b', "shares its ID"}, {"PROMOTE", 7, 0, "no member"}, {"REMOVE", 1, 0, "at least one voter"},
+		}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			applied, err := newLayout(test.zones)

@@ -15,6 +15,8 @@ type peer struct {
 	nextChallengeTick uint64
 	heardTick         uint64 // when its last Raft message arrived
 	isRejoining       bool   // its boot has not yet followed this member as the leader
+	acknowledgedIndex uint64 // in its last response to an append
+	isInQuorum        bool   // it had acknowledged the commit index when that last advanced
 	checkpointMatch   uint64 // its match index at the leader's previous checkpoint
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -83,6 +84,13 @@ func (r *Replica) listPolledMembers() (possibleIDs, certainIDs []uint64) {
 				certainIDs = append(certainIDs, id)
 			}
 			r.addresses[id] = promotion.GetMember().GetAddress()
+		}
+	}
+	// A configured list may name only voters that have been removed since. Every node that it lists or that has made contact can replace it.
+	if configuration.GetPosition().GetIndex() == 0 {
+		possibleIDs = slices.AppendSeq(possibleIDs, maps.Keys(r.addresses))
+		for _, member := range configuration.GetMembership().GetMembers() {
+			possibleIDs = append(possibleIDs, member.GetId())
 		}
 	}
 	possibleIDs = append(possibleIDs, certainIDs...)

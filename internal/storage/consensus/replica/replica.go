@@ -116,7 +116,7 @@ type Replica struct {
 	election   election
 	reads      reads
 	snapshot   snapshotTransfer
-	notices    []*raftpb.Message // withheld commit notices, at most one for each follower
+	withheld   withheldAppends
 
 	output Output
 }
@@ -148,7 +148,7 @@ func New(options Options) (*Replica, error) {
 // Tick advances the replica's clock by TickInterval.
 func (r *Replica) Tick() {
 	r.drainRaft()
-	r.sendAllNotices()
+	r.tickWithheld()
 	r.tick++
 	r.tickRecovery()
 	if r.raft == nil {
@@ -202,7 +202,9 @@ func (r *Replica) stepRaft(message *raftpb.Message) {
 	r.observeMessage(message)
 	if kind == raftpb.MsgReadIndex {
 		r.drainRaft()
-		r.sendNotice(from)
+		r.sendWithheld(from)
+	} else if kind == raftpb.MsgAppResp && !message.GetReject() {
+		r.peers[from].acknowledgedIndex = message.GetIndex()
 	}
 	switch {
 	case isVoteRequest && !r.isPastFence(getCandidatePosition(message)):
@@ -214,6 +216,8 @@ func (r *Replica) stepRaft(message *raftpb.Message) {
 		r.handleSnapshotOffer(message)
 	case kind == raftpb.MsgAppResp && message.GetTerm() > r.log.term && r.peers[from].isRejoining:
 		r.runForcedElection(message)
+	case kind == raftpb.MsgAppResp && message.GetTerm() == r.log.term && !message.GetReject() && message.GetIndex() == 0:
+		// It answers a message of an earlier term. Raft would take it for an empty log, and send a snapshot.
 	default:
 		r.submit(message)
 	}
@@ -314,6 +318,9 @@ func (r *Replica) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 		r.promotions, r.snapshot.phase = nil, snapshotInstalling
 	}
 	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		if state.GetCommit() > r.log.commit {
+			r.recordQuorum(state.GetCommit())
+		}
 		r.log.term, r.log.vote, r.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	r.log.appendEntries(ready.Entries)

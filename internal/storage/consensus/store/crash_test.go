@@ -114,7 +114,7 @@ func (fs guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 func TestCrashAtEveryWrite(t *testing.T) {
 	const snapshotIndex = 40
 	source := openStore(t, vfs.NewMem(), "source")
-	defer source.Close()
+	t.Cleanup(func() { require.NoError(t, source.Close()) })
 	commitRows(t, source, 3, snapshotIndex)
 
 	var mutex sync.Mutex
@@ -185,35 +185,40 @@ func TestCrashAtEveryWrite(t *testing.T) {
 
 	t.Logf("%d crash images", len(images))
 	require.Greater(t, len(images), 300)
-	for _, image := range images {
-		s := openStore(t, image.fs, "data")
-		_, err := image.fs.Stat("data/" + quarantineName)
-		require.Error(t, err, "a crash at %s looks like corruption", image.operation)
+	for imageIndex, image := range images {
+		t.Run(fmt.Sprint(imageIndex), func(t *testing.T) {
+			t.Parallel()
+			s := openStore(t, image.fs, "data")
+			_, err := image.fs.Stat("data/" + quarantineName)
+			require.Error(t, err, "a crash at %s looks like corruption", image.operation)
 
-		logState, err := s.ReadLogState()
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, logState.GetVote(), image.minVersion, "a crash at %s lost a synced write", image.operation)
-		if expected := versions[logState.GetVote()].entries; len(expected) > 0 {
-			actual, err := s.ReadEntries(logState.GetCompacted().GetIndex()+1, logState.GetLast().GetIndex()+1, math.MaxUint64)
+			logState, err := s.ReadLogState()
 			require.NoError(t, err)
-			require.Len(t, actual, len(expected))
-			for index := range expected {
-				require.Equal(t, expected[index].GetData(), actual[index].GetData())
+			require.GreaterOrEqual(t, logState.GetVote(), image.minVersion, "a crash at %s lost a synced write", image.operation)
+			if expected := versions[logState.GetVote()].entries; len(expected) > 0 {
+				actual, err := s.ReadEntries(logState.GetCompacted().GetIndex()+1, logState.GetLast().GetIndex()+1, math.MaxUint64)
+				require.NoError(t, err)
+				require.Len(t, actual, len(expected))
+				for index := range expected {
+					require.Equal(t, expected[index].GetData(), actual[index].GetData())
+				}
 			}
-		}
 
-		applied, err := ReadApplied(s.state)
-		require.NoError(t, err)
-		index := applied.GetPosition().GetIndex()
-		require.GreaterOrEqual(t, index, max(image.minDurable, logState.GetCompacted().GetIndex()), "a crash at %s lost flushed state", image.operation)
-		require.Equal(t, getExpectedRows(index), readRows(t, s.state))
-		_, err = replica.New(replica.Options{ID: 1, BootID: 1, Random: random, Logger: slog.Default(), Disk: s, Log: logState, Applied: applied})
-		require.NoError(t, err)
+			applied, err := ReadApplied(s.state)
+			require.NoError(t, err)
+			index := applied.GetPosition().GetIndex()
+			require.GreaterOrEqual(t, index, max(image.minDurable, logState.GetCompacted().GetIndex()), "a crash at %s lost flushed state", image.operation)
+			require.Equal(t, getExpectedRows(index), readRows(t, s.state))
+			_, err = replica.New(replica.Options{
+				ID: 1, BootID: 1, Random: rand.New(rand.NewPCG(1, uint64(imageIndex))), Logger: slog.Default(), Disk: s, Log: logState, Applied: applied,
+			})
+			require.NoError(t, err)
 
-		finishDownload(t, s, source)
-		_, err = s.InstallDownload()
-		require.NoError(t, err)
-		require.Equal(t, getExpectedRows(snapshotIndex), readRows(t, s.state))
-		require.NoError(t, s.Close())
+			finishDownload(t, s, source)
+			_, err = s.InstallDownload()
+			require.NoError(t, err)
+			require.Equal(t, getExpectedRows(snapshotIndex), readRows(t, s.state))
+			require.NoError(t, s.Close())
+		})
 	}
 }

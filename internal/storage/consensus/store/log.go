@@ -45,20 +45,32 @@ func (s *Store) ReadEntries(low, high, maxBytes uint64) (entries []*raftpb.Entry
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var byteCount uint64
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if byteCount += uint64(len(iterator.Value())); len(entries) > 0 && byteCount > maxBytes {
+		if len(iterator.Key()) > len(encodeEntryKey(0)) {
+			continue // A part of an entry that was replaced.
+		}
+		encoded, splitBytes := parseEntryValue(iterator.Value())
+		if byteCount += uint64(len(encoded)) + splitBytes; len(entries) > 0 && byteCount > maxBytes {
 			break
 		}
 		entry := &raftpb.Entry{}
-		if err := proto.Unmarshal(iterator.Value(), entry); err != nil {
-			return nil, fmt.Errorf("decode log entry %d: %w", low+uint64(len(entries)), err)
+		if err := proto.Unmarshal(encoded, entry); err != nil {
+			return nil, s.reportCorruption(fmt.Errorf("decode log entry %d: %w", low+uint64(len(entries)), err))
 		}
 		if entry.GetIndex() != low+uint64(len(entries)) {
 			break
 		}
+		if splitBytes > 0 {
+			var isComplete bool
+			if entry.Data, isComplete = readParts(iterator, splitBytes); iterator.Error() != nil {
+				break
+			} else if !isComplete {
+				return nil, s.reportCorruption(fmt.Errorf("a part of log entry %d is missing", entry.GetIndex()))
+			}
+		}
 		entries = append(entries, entry)
 	}
-	if len(entries) == 0 {
-		return nil, fmt.Errorf("log entry %d is missing", low)
+	if len(entries) == 0 && iterator.Error() == nil { // Close returns the iterator's error.
+		return nil, s.reportCorruption(fmt.Errorf("log entry %d is missing", low))
 	}
 	return entries, nil
 }
@@ -69,10 +81,16 @@ func (s *Store) WriteLog(writes []*replica.Write) error {
 	if len(writes) == 0 {
 		return nil
 	}
-	batch := s.log.NewBatch()
+	batch := s.newLogBatch(writes)
 	defer batch.Close()
 	for _, write := range writes {
 		for _, entry := range write.Entries {
+			if len(entry.GetData()) > maxUnsplitBytes {
+				if err := writeSplitEntry(batch, entry); err != nil {
+					return err
+				}
+				continue
+			}
 			key := encodeEntryKey(entry.GetIndex())
 			operation := batch.SetDeferred(len(key), proto.Size(entry))
 			copy(operation.Key, key)

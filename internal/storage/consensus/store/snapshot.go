@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/pebblefs"
+	"github.com/quillfern/snapws/internal/platform/pebblefs"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -106,7 +106,7 @@ func (s *Store) ImportTable(progress *pb.SnapshotProgress, table io.Reader, getN
 	if err := s.fs.MkdirAll(s.getDownloadPath(""), 0o700); err != nil {
 		return err
 	}
-	if err := s.writeDownloadFile(s.getTablePath(progress.GetTableCount()), table); err != nil {
+	if err := s.writeFile(s.getTablePath(progress.GetTableCount()), table); err != nil {
 		return err
 	}
 	nextKey, err := getNextKey()
@@ -122,12 +122,12 @@ func (s *Store) ImportTable(progress *pb.SnapshotProgress, table io.Reader, getN
 	if err != nil {
 		return err
 	}
-	return s.writeDownloadFile(s.getDownloadPath(progressName), bytes.NewReader(data))
+	return s.writeFile(s.getDownloadPath(progressName), bytes.NewReader(data))
 }
 
-// writeDownloadFile publishes the file only once its content is durable. The rename need not be:
+// writeFile publishes the file only once its content is durable. For a download the rename need not be:
 // ReadProgress checks that the tables exist, and ingestion links them durably.
-func (s *Store) writeDownloadFile(path string, content io.Reader) error {
+func (s *Store) writeFile(path string, content io.Reader) error {
 	file, err := s.fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quillfern/snapws/internal/pebblefs"
+	"github.com/quillfern/snapws/internal/platform/pebblefs"
 	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -32,9 +32,13 @@ const (
 
 // The state database holds the applied record, then the state machine's keys, which start with 's'.
 var (
-	appliedKey  = []byte("r")
-	stateEndKey = []byte("t")
+	appliedKey      = []byte("r")
+	machineStartKey = []byte("s")
+	stateEndKey     = []byte("t")
 )
+
+// ErrCorrupt marks damage of the databases. The next Open moves them aside.
+var ErrCorrupt = errors.New("the Raft databases are corrupt")
 
 // Options configures a Store.
 type Options struct {
@@ -47,19 +51,21 @@ type Options struct {
 
 // Store is safe for concurrent use by one writer of the log, one of the state, and any readers.
 type Store struct {
-	fs           vfs.FS
-	directory    string
-	log, state   *pebble.DB
-	stateOptions *pebble.Options
-	deletedIndex atomic.Uint64 // entries up to it were deleted by this process
+	fs                     vfs.FS
+	directory              string
+	log, state             *pebble.DB
+	logEraser, stateEraser *pebblefs.Eraser
+	stateOptions           *pebble.Options
+	deletedIndex           atomic.Uint64 // entries up to it were deleted by this process
+	onFailure              func(error)
 }
 
 // Open opens or creates the databases. If they are corrupt it moves them aside and starts empty,
 // which the recovery rule makes safe.
 func Open(options Options) (*Store, error) {
 	fs := options.FS
-	s := &Store{fs: fs, directory: fs.PathJoin(options.Directory, databasesName)}
-	err := pebble.ErrCorruption
+	s := &Store{fs: fs, directory: fs.PathJoin(options.Directory, databasesName), onFailure: options.OnFailure}
+	err := ErrCorrupt
 	if _, statErr := fs.Stat(fs.PathJoin(s.directory, corruptionMarkerName)); statErr != nil {
 		err = s.openDatabases(options)
 	}
@@ -76,23 +82,38 @@ func Open(options Options) (*Store, error) {
 	return s, nil
 }
 
-// isDamage adds missing and truncated files, which Pebble does not report as corruption.
+// isDamage adds missing and truncated files, which Pebble does not report as corruption. A database without its format marker is "not pristine".
 func isDamage(err error) bool {
-	return err != nil && (pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch"))
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		err != nil && (pebble.IsCorruptionError(err) || strings.Contains(err.Error(), "object size mismatch"))
+}
+
+// reportCorruption marks the databases for the next Open, stops the node, and returns cause as an ErrCorrupt.
+func (s *Store) reportCorruption(cause error) error {
+	marker, err := s.fs.Create(s.fs.PathJoin(s.directory, corruptionMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = marker.Close()
+	}
+	err = errors.Join(fmt.Errorf("%w, and a restart recovers from the other members: %w", ErrCorrupt, cause), err)
+	s.onFailure(err)
+	return err
 }
 
 func (s *Store) openDatabases(options Options) (err error) {
-	logOptions := s.newPebbleOptions(options)
+	filesystem := pebblefs.PrefillLogs(pebblefs.OrderMarkers(s.fs))
+	logPath, statePath := s.fs.PathJoin(s.directory, "log"), s.fs.PathJoin(s.directory, "state")
+	s.logEraser, s.stateEraser = pebblefs.NewEraser(filesystem, logPath), pebblefs.NewEraser(filesystem, statePath)
+	logOptions := s.newPebbleOptions(options, s.logEraser)
 	// All members flush the same entries at the same time, so a large memtable stalls a whole quorum's fsyncs.
 	logOptions.MemTableSize, logOptions.MemTableStopWritesThreshold = 4<<20, 32
 	// A table that leaves level 0 alone and overlaps no other is moved instead of written again.
 	logOptions.Experimental.SpanPolicyFunc, logOptions.L0CompactionThreshold = s.findLogTableEnd, 2
 	logOptions.CacheSize = 8 << 20
 	logOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if s.log, err = pebble.Open(s.fs.PathJoin(s.directory, "log"), logOptions); err != nil {
+	if s.log, err = pebble.Open(logPath, logOptions); err != nil {
 		return err
 	}
-	s.stateOptions = s.newPebbleOptions(options)
+	s.stateOptions = s.newPebbleOptions(options, s.stateEraser)
 	s.stateOptions.DisableWAL = true
 	s.stateOptions.MemTableSize = 64 << 20
 	s.stateOptions.CacheSize = options.CacheBytes
@@ -107,24 +128,25 @@ func (s *Store) openDatabases(options Options) (err error) {
 		s.stateOptions.Levels[level].IndexBlockSize = 64 << 10
 	}
 	s.stateOptions.EnsureDefaults()
-	if s.state, err = pebble.Open(s.fs.PathJoin(s.directory, "state"), s.stateOptions); err != nil {
+	if s.state, err = pebble.Open(statePath, s.stateOptions); err != nil {
 		return errors.Join(err, s.log.Close())
+	}
+	_, logErr := s.ReadLogState()
+	_, stateErr := ReadApplied(s.state)
+	if err := errors.Join(logErr, stateErr); err != nil {
+		return errors.Join(err, s.Close())
 	}
 	return nil
 }
 
-func (s *Store) newPebbleOptions(options Options) *pebble.Options {
+func (s *Store) newPebbleOptions(options Options, filesystem vfs.FS) *pebble.Options {
 	pebbleOptions := &pebble.Options{
-		FS: pebblefs.PrefillLogs(pebblefs.OrderMarkers(s.fs)), FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
+		FS: filesystem, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{},
 		MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100, MaxOpenFiles: 4096,
 		EventListener: &pebble.EventListener{
 			BackgroundError: options.OnFailure,
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				marker, err := s.fs.Create(s.fs.PathJoin(s.directory, corruptionMarkerName), vfs.WriteCategoryUnspecified)
-				if err == nil {
-					err = marker.Close()
-				}
-				options.OnFailure(errors.Join(fmt.Errorf("%q is corrupt; restart the node to recover from the other members: %w", info.Path, info.Details), err))
+				_ = s.reportCorruption(fmt.Errorf("%q is corrupt: %w", info.Path, info.Details)) // Pebble returns its own error to the reader.
 			},
 		},
 	}
@@ -188,7 +210,11 @@ func readRecord(reader pebble.Reader, key []byte, record Record) error {
 		return err
 	}
 	defer closer.Close()
-	return DecodeRecord(data, record)
+	// A record of a newer format is intact.
+	if err = DecodeRecord(data, record); err != nil && record.GetVersion() <= replica.FormatVersion {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func writeRecord(batch *pebble.Batch, key []byte, message proto.Message) error {

@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/identity"
-	"github.com/quillfern/snapws/internal/packclient"
-	"github.com/quillfern/snapws/internal/redundancy"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/internal/storage/packstore"
-	"github.com/quillfern/snapws/internal/transport"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -161,6 +161,9 @@ func (d *Disk) ListFiles() map[string]int64 {
 // FlipBit inverts one bit of each of the node's files, at a fraction of its length.
 func (n *Node) FlipBit(fraction float64) {
 	for name, size := range n.Disk.ListFiles() {
+		if size == 0 { // An upload has only just created it.
+			continue
+		}
 		file, err := n.Disk.OpenReadWrite(n.Disk.PathJoin(packDirectory, name), vfs.WriteCategoryUnspecified)
 		require.NoError(n.t, err)
 		data, offset := []byte{0}, int64(fraction*float64(size-1))

@@ -16,16 +16,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/pack"
-	"github.com/quillfern/snapws/internal/packclient"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/storage/state"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 // Session is the sender of commands that name none.
 const Session = "executor-0"
+
+// DigestKey is the digest key of every Cluster, so that equal commands give equal states.
+var DigestKey = &manifest.DigestKey{1}
 
 // Cluster stands for three storage nodes. It implements the interfaces of package gc.
 type Cluster struct {
@@ -52,8 +57,24 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-// New returns an empty cluster that is closed with the test.
+// New returns an empty cluster at the newest format version, which is closed with the test.
 func New(t testing.TB) *Cluster {
+	c := NewAtVersion1(t)
+	c.RaiseFormatVersion()
+	return c
+}
+
+// RaiseFormatVersion activates the newest format version.
+func (c *Cluster) RaiseFormatVersion() {
+	raise := &pb.RaiseFormatVersion{Version: format.NewestStateVersion, DigestKey: DigestKey[:]}
+	for _, member := range c.Membership.Members {
+		raise.PolledMemberIds = append(raise.PolledMemberIds, member.Id)
+	}
+	c.Accept(NewCommand(raise))
+}
+
+// NewAtVersion1 is New for a cluster in which a member may still have an older build.
+func NewAtVersion1(t testing.TB) *Cluster {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })

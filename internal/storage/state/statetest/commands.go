@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/quillfern/snapws/internal/chunk"
-	"github.com/quillfern/snapws/internal/id"
-	"github.com/quillfern/snapws/internal/manifest"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -81,7 +81,9 @@ func (c *Cluster) Create(name string, texts ...string) []byte {
 		if payload.StageId == nil {
 			payload.StageId = NewID()
 		}
-		c.Accept(NewCommand(&pb.StageDelta{StageId: payload.StageId, BatchIndex: payload.BatchCount, WorkspaceId: workspaceID, Delta: c.MoveToPack(NewDelta(batch...))}))
+		c.Accept(NewCommand(&pb.StageDelta{
+			StageId: payload.StageId, BatchIndex: payload.BatchCount, WorkspaceId: workspaceID, Delta: c.MoveToPack(NewDelta(batch...)),
+		}))
 		payload.BatchCount++
 	}
 	c.Accept(NewCommand(&pb.CreateWorkspace{Name: name, WorkspaceId: workspaceID, Payload: payload}))

@@ -1,0 +1,191 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// DefaultRunTTL is the TTL of the mounts of Run.
+	DefaultRunTTL = time.Hour
+	// NoTTL, as MountOptions.TTL, makes the mounts of Run stay if the process dies.
+	NoTTL time.Duration = -1
+
+	renewalsPerTTL     = 4
+	minRenewalInterval = 10 * time.Millisecond
+	maxRenewalInterval = time.Minute
+	// cleanupTimeout bounds each call that cleans up after the caller's context has ended.
+	cleanupTimeout = 5 * time.Second
+)
+
+// Expiry says what becomes of a mount's changes when its TTL has passed.
+type Expiry string
+
+// The values of Expiry.
+const (
+	// ExpiryCheckpoint is the default. The executor logs the checkpoint's ID with the mount's labels.
+	ExpiryCheckpoint Expiry = "checkpoint"
+	ExpiryDiscard    Expiry = "discard"
+)
+
+// addLifetime adds the options that the previous release lacks.
+func (o MountOptions) addLifetime(request *pb.MountRequest) error {
+	if o.OnExpiry != "" && o.OnExpiry != ExpiryCheckpoint && o.OnExpiry != ExpiryDiscard {
+		return newError(ErrInvalidArgument, "OnExpiry is %q, expected %q or %q", o.OnExpiry, ExpiryCheckpoint, ExpiryDiscard)
+	}
+	if request.Checkpoint, request.DiscardsOnExpiry = o.Checkpoint, o.OnExpiry == ExpiryDiscard; o.TTL != NoTTL {
+		request.TtlNs = int64(o.TTL)
+	}
+	return nil
+}
+
+// sendMount calls Mount. It removes the mount if ctx ended before the reply, or if the executor ignored an option that the caller relies on.
+func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, options MountOptions) (*pb.MountInfo, error) {
+	if err := options.addLifetime(request); err != nil {
+		return nil, err
+	}
+	cancellation := &pb.CancelMountRequest{Directory: request.GetDirectory()}
+	info, err := mutate(ctx, c, func(ctx context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
+		cancellation.RequestId = ctx.Value(exchangeKey{}).(*exchange).requestID
+		return c.service.Mount(ctx, request)
+	}, request)
+	deadline, hasDeadline := ctx.Deadline()
+	isAbandoned := errors.Is(err, ErrOutcomeUnknown) && (ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0)
+	lacksTTL := request.GetTtlNs() != 0 && info.GetTtlNs() == 0 && !options.isTTLOptional && !info.GetReplayed()
+	isIgnored := err == nil && (lacksTTL || info.GetCheckpoint() != request.GetCheckpoint())
+	if !isAbandoned && !isIgnored {
+		return info, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	directory := string(request.GetDirectory())
+	if isIgnored {
+		refusal := newError(ErrInvalidArgument, "the executor is of a release that has neither checkpoints nor TTLs")
+		return nil, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
+	}
+	if _, cancelErr := mutate(ctx, c, c.service.CancelMount, cancellation); cancelErr != nil {
+		return nil, nameKeptMount(err, directory)
+	}
+	if request.GetRequestKey() != "" {
+		return nil, err // An earlier call with the key may have made the mount.
+	}
+	return nil, newError(ErrUnavailable, "nothing is mounted at %q: %w", directory, errors.Unwrap(err))
+}
+
+// nameKeptMount returns err with the path of a mount that a canceled call may have left.
+func nameKeptMount(err error, path string) error {
+	named := fmt.Errorf("%w; the mount at %q is left in place", err, path)
+	if original, ok := errors.AsType[*Error](err); ok {
+		return &Error{Code: original.Code, Message: named.Error(), Conflicts: original.Conflicts, cause: named}
+	}
+	return named
+}
+
+// withGracePeriod returns a context that ends cleanupTimeout after ctx does, or after now if that is later.
+func withGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })
+	return extended, func() { stop(); cancel() }
+}
+
+// Renew restarts the TTL of the mount at directory.
+func (c *Client) Renew(ctx context.Context, directory string) (Mount, error) {
+	return c.renew(ctx, directory, nil)
+}
+
+// SetTTL renews the mount at directory, and gives it another TTL. 0 removes that.
+func (c *Client) SetTTL(ctx context.Context, directory string, ttl time.Duration) (Mount, error) {
+	return c.renew(ctx, directory, new(int64(ttl)))
+}
+
+func (c *Client) renew(ctx context.Context, directory string, ttlNanos *int64) (Mount, error) {
+	path, err := encodeDirectory(directory)
+	if err != nil {
+		return Mount{}, err
+	}
+	info, err := query(ctx, c, c.service.Renew, &pb.RenewRequest{Directory: path, TtlNs: ttlNanos})
+	return convertMount(info), err
+}
+
+// KeepRenewed renews mount in the background, also across restarts of the executor, until stop is called or the mount has ended.
+func (c *Client) KeepRenewed(mount Mount) (stop func()) {
+	if mount.TTLSeconds == 0 {
+		return func() {}
+	}
+	interval := min(max(time.Duration(mount.TTLSeconds*float64(time.Second))/renewalsPerTTL, minRenewalInterval), maxRenewalInterval)
+	ctx, cancel := context.WithCancel(context.Background())
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(interval):
+			}
+			// After any other failure the executor is not accepting renewals, so the TTL is not running.
+			if _, err := c.Renew(ctx, mount.Path); errors.Is(err, ErrNotFound) {
+				return
+			}
+		}
+	})
+	return func() { cancel(); renewer.Wait() }
+}
+
+// CleanupOptions selects the mounts that Cleanup removes.
+type CleanupOptions struct {
+	// OlderThan spares the mounts that were made more recently.
+	OlderThan time.Duration
+	// Labels spares the mounts that lack any of them.
+	Labels map[string]string
+	// Discard drops uncommitted changes. It needs Labels.
+	Discard bool
+}
+
+// KeptMount is a mount for which an operation was refused, with the refusal.
+type KeptMount struct {
+	Path      string `json:"path"`
+	Code      Code   `json:"code"`
+	Message   string `json:"message"`
+	Retryable bool   `json:"retryable"`
+}
+
+func newKeptMount(path string, code Code, message string) KeptMount {
+	return KeptMount{path, code, message, code.IsRetryable()}
+}
+
+// CleanupResult is the result of Cleanup.
+type CleanupResult struct {
+	Unmounted []string    `json:"unmounted"`
+	Kept      []KeptMount `json:"kept"`
+}
+
+// Cleanup unmounts the selected mounts. It keeps each that is in use, has unsaved changes, or was mounted or renewed within its TTL.
+func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupResult, error) {
+	result := CleanupResult{Unmounted: []string{}, Kept: []KeptMount{}}
+	if options.Discard && len(options.Labels) == 0 {
+		return result, newError(ErrInvalidArgument, "a cleanup that discards changes needs a label")
+	}
+	mounts, err := c.ListMounts(ctx)
+	for _, mount := range mounts {
+		isSelected := options.OlderThan == 0 || time.Since(mount.MountedTime) >= options.OlderThan
+		for key, expected := range options.Labels {
+			value, ok := mount.Labels[key]
+			isSelected = isSelected && ok && value == expected
+		}
+		if !isSelected {
+			continue
+		}
+		request := &pb.UnmountRequest{Directory: []byte(mount.Path), Discard: options.Discard, UnlessRenewed: true}
+		if _, err := mutate(ctx, c, c.service.Unmount, request); err == nil {
+			result.Unmounted = append(result.Unmounted, mount.Path)
+		} else if !errors.Is(err, ErrNotFound) {
+			result.Kept = append(result.Kept, newKeptMount(mount.Path, GetCode(err), err.Error()))
+		}
+	}
+	return result, err
+}

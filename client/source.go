@@ -1,0 +1,25 @@
+package client
+
+import (
+	"context"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Comparison is the result of CompareSource.
+type Comparison struct {
+	// Generation has the directory's content. It is 0 if neither the newest nor the first one has.
+	Generation uint64
+	// DifferentPath is then the first path that differs from the newest generation.
+	DifferentPath string
+}
+
+// CompareSource reports whether workspace has the content of directory, or was created with it. It ignores modification times.
+func (c *Client) CompareSource(ctx context.Context, workspace, directory string) (Comparison, error) {
+	path, err := encodeDirectory(directory)
+	if err != nil {
+		return Comparison{}, err
+	}
+	response, err := query(ctx, c, c.service.CompareSource, &pb.CompareSourceRequest{Workspace: workspace, SourceDirectory: path})
+	return Comparison{response.GetGeneration(), string(response.GetDifferentPath())}, err
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// DeletedWorkspace is a workspace that can be recovered.
+type DeletedWorkspace struct {
+	Name string `json:"workspace"`
+	// ID distinguishes the workspaces that had one name.
+	ID          string    `json:"id"`
+	Generation  uint64    `json:"generation"`
+	DeletedTime time.Time `json:"deleted_time"`
+}
+
+// ListDeletedWorkspaces returns the workspaces that were deleted within the retention, sorted by name and then oldest first.
+func (c *Client) ListDeletedWorkspaces(ctx context.Context) ([]DeletedWorkspace, error) {
+	workspaces := []DeletedWorkspace{}
+	for request, hasMore := (&pb.ListWorkspacesRequest{Deleted: true}), true; hasMore; {
+		response, err := query(ctx, c, c.service.ListWorkspaces, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, info := range response.GetWorkspaces() {
+			if !info.GetDeleted() {
+				return nil, newError(ErrInternal, "executor %q cannot list deleted workspaces; upgrade it", c.socketPath)
+			}
+			request.AfterId = info.GetId()
+			workspaces = append(workspaces, DeletedWorkspace{
+				info.GetName(), hex.EncodeToString(info.GetId()), info.GetGeneration(), time.Unix(0, info.GetDeletedNs()).UTC(),
+			})
+		}
+		hasMore = response.GetMore()
+	}
+	slices.SortFunc(workspaces, func(a, b DeletedWorkspace) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), a.DeletedTime.Compare(b.DeletedTime))
+	})
+	return workspaces, nil
+}
+
+// UndeleteOptions configures UndeleteWithOptions.
+type UndeleteOptions struct {
+	// ID is that of a DeletedWorkspace. The default is the workspace of that name that was deleted last.
+	ID string
+	// NewName defaults to the name that the workspace had.
+	NewName string
+}
+
+// Undelete recovers the workspace of this name that was deleted last.
+func (c *Client) Undelete(ctx context.Context, workspace string) (Workspace, error) {
+	return c.UndeleteWithOptions(ctx, workspace, UndeleteOptions{})
+}
+
+// UndeleteWithOptions recovers a deleted workspace, also if its name was reused.
+func (c *Client) UndeleteWithOptions(ctx context.Context, workspace string, options UndeleteOptions) (Workspace, error) {
+	request := &pb.UndeleteRequest{Workspace: workspace, NewName: options.NewName}
+	if options.ID != "" {
+		workspaceID, err := id.Parse[id.Workspace](options.ID)
+		if err != nil {
+			return Workspace{}, newError(ErrInvalidArgument, "workspace ID is %q, expected %d hexadecimal digits", options.ID, 2*id.Size)
+		}
+		request.WorkspaceId = workspaceID.Bytes()
+	}
+	info, err := mutate(ctx, c, c.service.Undelete, request)
+	return convertWorkspace(info), err
+}

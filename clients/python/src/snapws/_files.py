@@ -1,0 +1,124 @@
+"""The operations that read and write files without a mount."""
+
+import base64
+import io
+from dataclasses import dataclass
+from datetime import datetime
+from typing import BinaryIO, Literal
+
+from . import _operations as operations
+from ._protocol import Call, Message, Operation, StrPath
+from .errors import InvalidArgumentError
+from .results import CommitResult, CreateResult
+
+
+@dataclass(frozen=True)
+class FileInfo:
+    path: str
+    type: Literal["file", "directory", "symlink"]
+    size: int
+    """0 for a directory, and the length of target for a symbolic link."""
+    mode: int
+    """The permission bits."""
+    modified_time: datetime
+    target: str
+
+
+@dataclass(frozen=True)
+class Listing:
+    generation: int
+    entries: list[FileInfo]
+
+
+@dataclass(frozen=True)
+class ReadResult:
+    generation: int
+    size: int
+    """The number of bytes written."""
+    file_size: int
+
+
+def _decode_file(message: Message) -> FileInfo:
+    return FileInfo(
+        path=operations._get_path(message),
+        type=message["type"],
+        size=int(message.get("size", 0)),
+        mode=message.get("mode", 0),
+        modified_time=operations._get_time(message, "modifiedNs"),
+        target=operations._get_path(message, "target"),
+    )
+
+
+def _copy_data(message: Message, output: BinaryIO) -> int:
+    data = base64.b64decode(message.get("data", ""))
+    operations._write_all(output, data)
+    return len(data)
+
+
+def list_files(
+    workspace: str, path: StrPath = "", *, generation: int = 0, recursive: bool = False
+) -> Operation[Listing]:
+    """List a directory of a generation (0 for the newest) in path order, or the one entry of a file or link."""
+    pages: list[Message] = []
+    request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
+    yield Call("ListFiles", request | {"recursive": recursive}, receive=pages.append)
+    entries = [_decode_file(item) for page in pages for item in page.get("entries", [])]
+    return Listing(operations._get_generation(pages[0]), entries)
+
+
+def read_file(
+    workspace: str, path: StrPath, output: BinaryIO, *, generation: int = 0, offset: int = 0, length: int | None = None
+) -> Operation[ReadResult]:
+    """Write a file of a generation (0 for the newest), or a range of it, to output. No symbolic link is followed."""
+    result = ReadResult(0, 0, 0)
+
+    def receive(message: Message) -> None:
+        nonlocal result
+        size = result.size + _copy_data(message, output)
+        result = ReadResult(operations._get_generation(message), size, int(message.get("fileSize", 0)))
+
+    request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
+    yield Call("ReadFile", request | {"offset": offset, "length": length}, receive=receive)
+    return result
+
+
+def read_patch(workspace: str, from_generation: int, to_generation: int, output: BinaryIO) -> Operation[None]:
+    """Write the difference of two generations to output, in Git's unified format."""
+    request = {"workspace": workspace, "fromGeneration": from_generation, "toGeneration": to_generation}
+    yield Call("ReadPatch", request, receive=lambda message: _copy_data(message, output))
+
+
+def put(
+    workspace: str,
+    path: StrPath,
+    content: bytes | BinaryIO | None = None,
+    *,
+    base_generation: int,
+    delete: bool = False,
+    message: str = "",
+    author: str = "",
+    request_id: str = "",
+) -> Operation[CommitResult]:
+    """Commit content as the file at path, or delete the file, unless a generation after base_generation changed it.
+
+    Missing directories are created. Only a repeat with the same request_id resolves OutcomeUnknownError.
+    """
+    if delete != (content is None) or isinstance(content, str | io.TextIOBase):
+        raise InvalidArgumentError("expected either delete=True, or content as bytes or a binary file")
+    request = {
+        "workspace": workspace,
+        "path": operations._encode_path(path),
+        "baseGeneration": base_generation,
+        "delete": delete,
+        "message": message,
+        "author": author,
+        "requestKey": request_id,
+    }
+    upload = io.BytesIO(content or b"") if content is None or isinstance(content, bytes | bytearray) else content
+    return operations._decode_commit((yield Call("Put", {"put": request}, is_mutation=True, upload=upload)))
+
+
+def create_from_tar(workspace: str, archive: BinaryIO, *, request_id: str = "") -> Operation[CreateResult]:
+    """Create a workspace from a tar archive, plain or compressed with gzip or zstd."""
+    request = {"create": {"workspace": workspace, "requestKey": request_id}}
+    return operations._decode_created((yield Call("CreateFromTar", request, is_mutation=True, upload=archive)))

@@ -1,0 +1,62 @@
+"""The operations that empty an executor."""
+
+from collections.abc import Mapping
+from datetime import UTC, datetime, timedelta
+
+from . import results
+from ._operations import _encode_directory, list_mounts
+from ._protocol import Call, Operation, Wait
+from .errors import BusyError, InvalidArgumentError, NotFoundError, SnapwsError, UnavailableError
+
+_DRAIN_POLL_SECONDS = 0.25
+
+
+def _set_draining(is_draining: bool) -> Operation[int]:
+    response = yield Call("SetDraining", {"draining": is_draining})
+    return int(response.get("mountCount", 0))
+
+
+def drain(*, wait: bool = False) -> Operation[int]:
+    """Stop this executor from taking new mounts, and return the number of its mounts.
+
+    With wait, return when none is left, or raise BusyError.
+    """
+    mount_count = yield from _set_draining(True)
+    while wait and mount_count:
+        yield Wait(_DRAIN_POLL_SECONDS)
+        try:
+            mount_count = yield from _set_draining(True)
+        except UnavailableError as error:
+            raise BusyError(f"the executor is draining, and last had {mount_count} mount(s): {error}") from error
+    return mount_count
+
+
+def cancel_drain() -> Operation[int]:
+    """Make this executor take new mounts again, and return the number of its mounts."""
+    return (yield from _set_draining(False))
+
+
+def cleanup(
+    *, older_than: timedelta | None = None, labels: Mapping[str, str] | None = None, discard: bool = False
+) -> Operation[results.CleanupResult]:
+    """Unmount the mounts that have all of labels and are older_than (by default 24 hours, or with labels any age).
+
+    One that is in use, or was mounted or renewed within its TTL, is kept. So is one with unsaved changes,
+    unless discard is set, which needs labels.
+    """
+    if discard and not labels:
+        raise InvalidArgumentError("a cleanup that discards changes needs labels")
+    if older_than is None:
+        older_than = timedelta(hours=0 if labels else 24)
+    result = results.CleanupResult([], [])
+    for info in (yield from list_mounts()):
+        if datetime.now(UTC) - info.mounted_time >= older_than and (labels or {}).items() <= info.labels.items():
+            try:
+                request = {"directory": _encode_directory(info.path), "discard": discard, "unlessRenewed": True}
+                yield Call("Unmount", request, is_mutation=True)
+                result.unmounted.append(info.path)
+            except NotFoundError:
+                pass  # It has ended meanwhile.
+            except SnapwsError as error:
+                result.kept.append(results.KeptMount(info.path, error.code, str(error)))
+    return result

@@ -1,0 +1,81 @@
+"""The lifetime of a mount that a with block or a run owns."""
+
+import contextlib
+import dataclasses
+import math
+import threading
+from pathlib import Path
+
+from . import _operations as operations
+from . import errors
+from ._blocking import run_blocking
+from ._protocol import Operation, ReadSettings, Settings, Shielded, UnimplementedCallError
+from .results import MountInfo
+
+_RENEWALS_PER_TTL = 4
+_MIN_RENEWAL_SECONDS, _MAX_RENEWAL_SECONDS = 0.01, 60.0
+
+
+class Scope:
+    """Renews one mount from a thread, so that neither blocking work nor a busy event loop lets its TTL pass."""
+
+    def __init__(self, info: MountInfo) -> None:
+        self.info = info
+        self._is_stopped = threading.Event()
+
+    def start_renewals(self) -> Operation[None]:
+        if self.info.ttl:
+            interval = self.info.ttl.total_seconds() / _RENEWALS_PER_TTL
+            interval = min(max(interval, _MIN_RENEWAL_SECONDS), _MAX_RENEWAL_SECONDS)
+            settings = dataclasses.replace((yield ReadSettings()), timeout=math.inf, report_progress=None)
+            threading.Thread(target=self._renew, args=(settings, interval), name="snapws-renew", daemon=True).start()
+
+    def stop_renewals(self) -> None:
+        self._is_stopped.set()
+
+    def _renew(self, settings: Settings, interval: float) -> None:
+        while not self._is_stopped.wait(interval):
+            try:
+                run_blocking(settings, operations.renew(self.info.path))
+            except errors.NotFoundError:
+                return
+            except errors.SnapwsError:
+                pass  # The executor is not accepting renewals, so the TTL is not running.
+
+    def remove_ttl(self) -> Operation[None]:
+        """Hand the mount over to the caller. After a failure the TTL ends it, as if this process had died."""
+        if self.info.ttl:
+            with contextlib.suppress(errors.SnapwsError):
+                yield from operations.renew(self.info.path, ttl=0)
+
+    def enter(self, *, needs_ttl: bool) -> Operation[None]:
+        """Start a with block. needs_ttl gives a mount without one the default TTL."""
+        try:
+            if needs_ttl and not self.info.ttl:
+                with contextlib.suppress(UnimplementedCallError):
+                    renewed = yield from operations.renew(self.info.path, ttl=operations.DEFAULT_TTL)
+                    self.info = dataclasses.replace(self.info, ttl=renewed.ttl)
+            yield from self.start_renewals()
+        except GeneratorExit:
+            raise
+        except BaseException as error:
+            yield from self.exit(error)
+            raise
+
+    def exit(self, pending_error: BaseException | None) -> Operation[None]:
+        """End a with block. A failure to unmount does not hide the block's own error."""
+        try:
+            yield Shielded(self._unmount(self.info.path, pending_error), pending_error)
+        finally:
+            self.stop_renewals()
+
+    def _unmount(self, path: Path, pending_error: BaseException | None) -> Operation[None]:
+        try:
+            yield from operations.unmount(path)
+        except errors.NotFoundError:
+            pass  # The block unmounted it.
+        except errors.SnapwsError as error:
+            yield from self.remove_ttl()
+            errors.note_kept_mount(pending_error or error, path)
+            if pending_error is None:
+                raise

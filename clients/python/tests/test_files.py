@@ -1,0 +1,45 @@
+import asyncio
+import io
+import random
+
+import pytest
+
+import snapws
+
+
+def test_files_without_a_mount(client: snapws.Client, workspace: str) -> None:
+    content = random.Random(1).randbytes(700_000)
+    assert client.put(workspace, "d/\udcff", io.BytesIO(content), base_generation=1).generation == 2
+    assert client.put(workspace, "text", b"a\n", base_generation=1, message="add").changed
+    with pytest.raises(snapws.ConflictError) as refusal:
+        client.put(workspace, "text", b"", base_generation=2)
+    assert [(conflict.path, conflict.generation) for conflict in refusal.value.conflicts] == [("text", 3)]
+    for path, bad_content in [("../x", content), ("x", None)]:
+        with pytest.raises(snapws.InvalidArgumentError):
+            client.put(workspace, path, bad_content, base_generation=3)
+
+    listing = client.list_files(workspace, recursive=True)
+    assert [(entry.path, entry.type, entry.size, entry.mode) for entry in listing.entries] == [
+        ("d", "directory", 0, 0o755),
+        ("d/\udcff", "file", len(content), 0o644),
+        ("text", "file", 2, 0o644),
+    ]
+    output = io.BytesIO()
+    assert client.read_file(workspace, "d/\udcff", output, offset=5) == snapws.ReadResult(3, 699_995, 700_000)
+    assert output.getvalue() == content[5:]
+    assert client.put(workspace, "text", base_generation=3, delete=True).generation == 4
+    patch = io.BytesIO()
+    client.read_patch(workspace, 3, 4, patch)
+    assert patch.getvalue().endswith(b"+++ /dev/null\n@@ -1,1 +0,0 @@\n-a\n")
+
+
+def test_create_from_exported_archive(client: snapws.Client, socket: str, workspace: str) -> None:
+    client.put(workspace, "file", random.Random(2).randbytes(1_000_000), base_generation=1)
+    archive = io.BytesIO()
+    client.export(workspace, archive)
+    copy = f"{workspace}-copy"
+    for is_repeat in [False, True]:
+        archive.seek(0)
+        result = asyncio.run(snapws.AsyncClient(socket).create_from_tar(copy, archive, request_id="key"))
+        assert result.replayed == is_repeat
+    assert client.list_files(copy).entries == client.list_files(workspace).entries

@@ -1,0 +1,305 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/format/redundancy"
+	"github.com/quillfern/snapws/internal/platform/progress"
+	"github.com/quillfern/snapws/internal/storage/packstore"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// withdrawalTimeout bounds the deletion of the record of a backup that failed its last check.
+const withdrawalTimeout = 5 * time.Second
+
+// Summary describes a finished backup.
+type Summary struct {
+	Name        string `json:"name"`
+	LogIndex    uint64 `json:"log_index"`
+	ObjectCount int    `json:"objects"`
+	// WrittenBytes excludes what earlier backups had stored.
+	WrittenBytes int64 `json:"written_bytes"`
+	// LostPacks are the packs that neither the cluster nor the location has.
+	LostPacks []string `json:"lost_packs"`
+	// DamagedPacks are those of LostPacks whose loss no operator has accepted: too many of their shards are corrupt or missing.
+	DamagedPacks []string `json:"damaged_packs"`
+}
+
+// storeError marks a failure of the location, which a snapshot from another node would not avoid.
+type storeError struct{ error }
+
+func (e storeError) Unwrap() error { return e.error }
+
+type writer struct {
+	name       string
+	store      objectstore.Store
+	httpClient *http.Client
+	cluster    *storageclient.Client
+	packs      *packclient.Client
+	hold       *hold
+	// before is the location's content before the first snapshot.
+	before *inventory
+
+	mutex sync.Mutex
+	// writtenSizes has the objects that this backup wrote.
+	writtenSizes map[string]int64
+	// damagedPacks are those of the current snapshot that are beyond repair.
+	damagedPacks []*pb.Pack
+}
+
+// Create backs up the cluster of the storage node self. If keepCount is positive, it then deletes older backups beyond that count.
+func Create(ctx context.Context, self *identity.Identity, store objectstore.Store, keepCount int) (Summary, error) {
+	if self.Role != identity.Storage {
+		return Summary{}, apierror.New(apierror.PermissionDenied, "a backup requires the identity of a storage node, and %q has role %q", self.Name, self.Role)
+	}
+	w := &writer{name: newBackupName(), store: store, httpClient: transport.NewClient(self, identity.Storage), writtenSizes: map[string]int64{}}
+	defer w.httpClient.CloseIdleConnections()
+	var err error
+	if w.cluster, err = storageclient.New(self, w.httpClient); err != nil {
+		return Summary{}, err
+	}
+	w.packs = packclient.New(w.httpClient, w.cluster, self.Zone)
+	if _, err := w.cluster.GetClusterStatus(ctx); err != nil {
+		return Summary{}, err
+	}
+	w.hold = &hold{backupName: w.name, cluster: w.cluster, getService: w.getService}
+	ctx, release, err := w.hold.acquire(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer release()
+	record, err := w.writeBackup(ctx, self.ClusterID)
+	if err == nil && keepCount > 0 {
+		err = w.deleteObjects(ctx, w.before.listObsolete(record, keepCount))
+	}
+	if err = cmp.Or(context.Cause(ctx), err, w.hold.checkValid()); err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{
+		Name: w.name, LogIndex: record.GetLogIndex(), ObjectCount: len(record.GetObjects()), LostPacks: append([]string{}, record.GetLostPacks()...),
+	}
+	summary.DamagedPacks = []string{}
+	for _, source := range w.damagedPacks {
+		summary.DamagedPacks = append(summary.DamagedPacks, getPackName(source))
+	}
+	for _, size := range w.writtenSizes {
+		summary.WrittenBytes += size
+	}
+	return summary, nil
+}
+
+func (w *writer) getService(member *pb.Member) pbconnect.BackupServiceClient {
+	return pbconnect.NewBackupServiceClient(w.httpClient, "https://"+member.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+func (w *writer) writeBackup(ctx context.Context, clusterID string) (record *pb.BackupRecord, err error) {
+	if w.before, err = readRecords(ctx, w.store); err != nil {
+		return nil, err
+	}
+	// The hold does not exclude another cluster's backups.
+	newest := w.before.getNewest()
+	if newest != nil && newest.GetClusterId() != clusterID {
+		return nil, apierror.New(apierror.AlreadyExists, "the location holds backups of cluster %q; give cluster %q its own", newest.GetClusterId(), clusterID)
+	}
+	if w.before.sizes, err = listObjects(ctx, w.store); err != nil {
+		return nil, err
+	}
+	// Each further attempt reads a new snapshot from another node, and keeps what was copied.
+	var sizes map[string]int64
+	for _, member := range packclient.RankMembers(w.cluster.GetMembership().GetMembers(), []byte(w.name)) {
+		record, sizes, err = w.copySnapshot(ctx, member)
+		if _, isStoreError := errors.AsType[storeError](err); err == nil || isStoreError || ctx.Err() != nil {
+			break
+		}
+		_, _ = w.cluster.GetClusterStatus(ctx) // Packs may have moved to a new member.
+	}
+	if err != nil {
+		return nil, err
+	}
+	record.ClusterId, record.Sequence = clusterID, newest.GetSequence()+1
+	return record, w.publishRecord(ctx, record, sizes)
+}
+
+// publishRecord writes record if the location has its objects, with the expected sizes.
+func (w *writer) publishRecord(ctx context.Context, record *pb.BackupRecord, expectedSizes map[string]int64) error {
+	sizes, err := listObjects(ctx, w.store)
+	if err != nil {
+		return err
+	}
+	for name, expected := range expectedSizes {
+		if sizes[name] != expected {
+			return apierror.New(apierror.Unavailable, "object %s has %d bytes in the location, expected %d; run the backup again", name, sizes[name], expected)
+		}
+	}
+	encoded, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(record)
+	if err = cmp.Or(err, context.Cause(ctx), w.hold.checkValid()); err != nil {
+		return err
+	}
+	if err := w.putObject(ctx, recordKind+"/"+w.name, encoded); err != nil && ctx.Err() == nil {
+		return err
+	}
+	names, err := listBackupNames(ctx, w.store)
+	if index := slices.IndexFunc(names, func(name string) bool { return name != w.name && !w.before.hasBackup(name) }); index >= 0 {
+		err = apierror.New(apierror.Busy, "backup %q was written to the location while this one ran; run the backup again", names[index])
+	}
+	if err = cmp.Or(context.Cause(ctx), err, w.hold.checkValid()); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
+		defer cancel()
+		_ = w.store.Delete(ctx, recordKind+"/"+w.name) // If the record stays and its objects do not, Verify reports it and pruning does not count it.
+	}
+	return err
+}
+
+func (w *writer) deleteObjects(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if err := cmp.Or(context.Cause(ctx), w.hold.checkValid()); err != nil {
+			return err
+		}
+		if err := w.store.Delete(ctx, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writer) putObject(ctx context.Context, name string, data []byte) error {
+	if err := w.store.Put(ctx, name, data); err != nil {
+		return storeError{err}
+	}
+	progress.From(ctx).Add(int64(len(data)))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.writtenSizes[name] = int64(len(data))
+	return nil
+}
+
+// isStored does not trust a name alone: the object may have been truncated.
+func (w *writer) isStored(name string, size int64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return cmp.Or(w.writtenSizes[name], w.before.sizes[name]) == size
+}
+
+// copySnapshot returns the record of one snapshot, and the sizes of its objects.
+func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.BackupRecord, map[string]int64, error) {
+	record, sizes := &pb.BackupRecord{FormatVersion: formatVersion, Name: w.name, Pages: map[string]*pb.BackupPage{}}, map[string]int64{}
+	w.damagedPacks = nil
+	transfers, ctx := errgroup.WithContext(parent)
+	transfers.SetLimit(transferCount)
+	addObject := func(name string, size int64, read func() ([]byte, error)) {
+		if record.Objects, sizes[name] = append(record.Objects, name), size; w.isStored(name, size) || ctx.Err() != nil {
+			return
+		}
+		transfers.Go(func() error {
+			data, err := read()
+			if errors.Is(err, errBeyondRepair) {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("copy %s: %w", name, err)
+			}
+			return w.putObject(ctx, name, data)
+		})
+	}
+
+	// The packs come second, so that the node can release its snapshot early.
+	progress.From(ctx).Begin("copying", 0)
+	var packs []*pb.Pack
+	readErr := w.readState(ctx, member, func(page *pb.StatePage) error {
+		for _, row := range page.GetRows() {
+			source, logIndex, err := state.InspectRow(row.GetKey(), row.GetValue())
+			if err != nil {
+				return err
+			}
+			if record.LogIndex = max(record.LogIndex, logIndex); source != nil {
+				packs = append(packs, source)
+			}
+		}
+		rowsHash, stored, data, err := w.encodePage(page)
+		if err == nil {
+			record.Pages[rowsHash] = stored
+			addObject(stored.GetObject(), stored.GetSize(), func() ([]byte, error) { return data, nil })
+		}
+		return err
+	})
+	for _, source := range packs {
+		layout, err := pack.ParseLayout(source)
+		if readErr = cmp.Or(readErr, err); readErr != nil {
+			break
+		}
+		name, size := getPackName(source), int64(layout.GetPackSize())
+		if !w.isStored(name, size) && redundancy.IsLostWithout(source, w.hold.isMemberLost) {
+			record.LostPacks = append(record.LostPacks, name)
+			continue
+		}
+		addObject(name, size, func() ([]byte, error) {
+			_, data, err := w.packs.ReadPack(ctx, source)
+			if err != nil && w.isBeyondRepair(ctx, source) {
+				w.mutex.Lock()
+				defer w.mutex.Unlock()
+				w.damagedPacks, err = append(w.damagedPacks, source), errBeyondRepair
+			}
+			return data, err
+		})
+	}
+	if err := cmp.Or(transfers.Wait(), readErr); err != nil {
+		return nil, nil, err
+	}
+	return record, sizes, w.salvageDamagedPacks(parent, record, sizes)
+}
+
+// encodePage returns the object for a page, and its data unless the newest backup has stored the same rows.
+func (w *writer) encodePage(page *pb.StatePage) (rowsHash string, stored *pb.BackupPage, data []byte, err error) {
+	encoded, err := proto.Marshal(page)
+	if err != nil {
+		return "", nil, nil, err
+	}
+	rowsHash = chunk.ComputeHash(encoded).String()
+	if stored = w.before.getNewest().GetPages()[rowsHash]; stored != nil && w.isStored(stored.GetObject(), stored.GetSize()) {
+		return rowsHash, stored, nil, nil
+	}
+	encoded, err = proto.MarshalOptions{}.MarshalAppend(encoded, &pb.StatePage{BackupName: w.name})
+	data = getEncoder().EncodeAll(encoded, nil)
+	return rowsHash, &pb.BackupPage{Object: getPageName(encoded), Size: int64(len(data))}, data, err
+}
+
+func (w *writer) readState(ctx context.Context, member *pb.Member, visit func(*pb.StatePage) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A paused node must not stall the backup.
+	idle := time.AfterFunc(packstore.HoldDuration, cancel)
+	defer idle.Stop()
+	stream, err := w.getService(member).ReadState(ctx, &pb.ReadStateRequest{})
+	if err != nil {
+		return packclient.ConvertError(member, err)
+	}
+	defer stream.Close()
+	for ; stream.Receive(); idle.Reset(packstore.HoldDuration) {
+		idle.Stop()
+		if err := visit(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return packclient.ConvertError(member, stream.Err())
+}

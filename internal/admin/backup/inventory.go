@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// An inventory is the content of a location at one time.
+type inventory struct {
+	// records are oldest first. damagedRecords has the causes of those that cannot be parsed, by backup name.
+	records        []*pb.BackupRecord
+	damagedRecords map[string]error
+	// sizes has the pages and packs.
+	sizes map[string]int64
+}
+
+func listBackupNames(ctx context.Context, store objectstore.Store) (names []string, err error) {
+	objects, err := store.List(ctx, recordKind)
+	for _, object := range slices.Sorted(maps.Keys(objects)) {
+		if name := path.Base(object); isBackupName(name) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+func listObjects(ctx context.Context, store objectstore.Store) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for _, kind := range []string{pageKind, packKind} {
+		listed, err := store.List(ctx, kind)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(sizes, listed)
+	}
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return !isBackupObject(name) })
+	return sizes, nil
+}
+
+// readRecords returns an inventory without sizes.
+func readRecords(ctx context.Context, store objectstore.Store) (*inventory, error) {
+	names, err := listBackupNames(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	content := &inventory{damagedRecords: map[string]error{}}
+	for _, name := range names {
+		switch record, err := readRecord(ctx, store, name); {
+		case err == nil:
+			record.Name, content.records = name, append(content.records, record)
+		case errors.Is(err, errDamagedRecord):
+			content.damagedRecords[name] = err
+		case !apierror.HasCode(err, apierror.NotFound):
+			return nil, err
+		}
+	}
+	// Names hold the time of a clock that may be wrong. Records of the first release have no sequence.
+	slices.SortStableFunc(content.records, func(a, b *pb.BackupRecord) int {
+		return cmp.Or(cmp.Compare(a.GetSequence(), b.GetSequence()), cmp.Compare(a.GetLogIndex(), b.GetLogIndex()))
+	})
+	return content, nil
+}
+
+// List returns the names of the complete backups in store, oldest first.
+func List(ctx context.Context, store objectstore.Store) ([]string, error) {
+	content, err := readRecords(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	for _, err := range content.damagedRecords {
+		slog.Warn("a backup is not listed", "error", err)
+	}
+	names := []string{}
+	for _, record := range content.records {
+		names = append(names, record.GetName())
+	}
+	return names, nil
+}
+
+// getNewest returns nil for a location without backups.
+func (i *inventory) getNewest() *pb.BackupRecord {
+	if len(i.records) == 0 {
+		return nil
+	}
+	return i.records[len(i.records)-1]
+}
+
+func (i *inventory) hasBackup(name string) bool {
+	return i.damagedRecords[name] != nil || slices.ContainsFunc(i.records, func(record *pb.BackupRecord) bool { return record.GetName() == name })
+}
+
+func (i *inventory) hasObjects(record *pb.BackupRecord) bool {
+	for _, page := range record.GetPages() {
+		if i.sizes[page.GetObject()] != page.GetSize() {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(record.GetObjects(), func(object string) bool { return i.sizes[object] == 0 })
+}
+
+// listObsolete returns what to delete, in order, so that current and the newest keepCount - 1 complete backups remain.
+// If all of those lack lost packs, the newest backup from before the loss remains too.
+func (i *inventory) listObsolete(current *pb.BackupRecord, keepCount int) (objects []string) {
+	for name := range i.damagedRecords {
+		objects = append(objects, recordKind+"/"+name)
+	}
+	unused, hasLossFreeBackup := maps.Clone(i.sizes), false
+	for _, record := range slices.Backward(append(slices.Clone(i.records), current)) {
+		isLossFree := len(record.GetLostPacks()) == 0
+		if keepCount <= 0 && (hasLossFreeBackup || !isLossFree) {
+			objects = append(objects, recordKind+"/"+record.GetName())
+			continue
+		}
+		if record == current || i.hasObjects(record) {
+			keepCount, hasLossFreeBackup = keepCount-1, hasLossFreeBackup || isLossFree
+		}
+		for _, object := range record.GetObjects() {
+			delete(unused, object)
+		}
+	}
+	return append(objects, slices.Sorted(maps.Keys(unused))...)
+}

@@ -1,0 +1,142 @@
+// Package backup copies a cluster to an object store, and starts a new cluster from the copy.
+//
+// A backup is one snapshot of the replicated state and the packs that it lists. Pages of the state
+// are named by their hash and packs by their ID, so backups share whatever did not change. The
+// record of a backup is written last and deleted first, so every listed backup is complete.
+//
+// An object store cannot refuse the requests of a process that was paused and has lost its hold.
+// Two rules make such requests harmless:
+//
+//  1. Pruning deletes only objects that were listed before its own snapshot and that the snapshot does not use.
+//     No later backup needs one: a pack never returns to the catalog, a new page has a new name,
+//     and only the pages of the newest record are reused.
+//  2. A backup writes its record and then lists the records. If another has appeared since it began, it deletes
+//     its own and fails. Of two backups that overlap, at most one therefore succeeds and prunes.
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	formatVersion  = 1
+	nameTimeLayout = "20060102T150405.000Z"
+)
+
+// The kinds of object.
+const (
+	recordKind = "backups"
+	pageKind   = "state"
+	packKind   = "packs"
+)
+
+const (
+	// transferCount bounds the objects in flight, and so the memory, at about 250 MB.
+	transferCount = 6
+	maxPageBytes  = 64 << 20
+)
+
+var errDamagedRecord = errors.New("its record is damaged")
+
+// The constructors fail only for invalid options.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(transferCount))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPageBytes))
+		return decoder
+	})
+)
+
+// isBackupObject reports whether name has the form of a page's or a pack's. Pruning deletes no other object.
+func isBackupObject(name string) bool {
+	value, err := hex.DecodeString(path.Base(name))
+	return err == nil && (isPage(name) && len(value) == chunk.HashSize || !isPage(name) && len(value) == id.Size)
+}
+
+func getPageName(encoded []byte) string  { return pageKind + "/" + chunk.ComputeHash(encoded).String() }
+func getPackName(record *pb.Pack) string { return fmt.Sprintf("%s/%x", packKind, record.GetId()) }
+
+func newBackupName() string {
+	return time.Now().UTC().Format(nameTimeLayout) + "-" + strings.ToLower(rand.Text()[:4])
+}
+
+// isBackupName reports whether name has the form that newBackupName gives. Other objects are neither read nor deleted.
+func isBackupName(name string) bool {
+	timestamp, _, _ := strings.Cut(name, "-")
+	_, err := time.Parse(nameTimeLayout, timestamp)
+	return err == nil
+}
+
+func readRecord(ctx context.Context, store objectstore.Store, name string) (*pb.BackupRecord, error) {
+	if err := manifest.ValidateName("backup", name); err != nil {
+		return nil, err
+	}
+	data, err := store.Get(ctx, recordKind+"/"+name)
+	if err != nil {
+		return nil, fmt.Errorf("read backup %q: %w", name, err)
+	}
+	return parseRecord(name, data)
+}
+
+func parseRecord(name string, data []byte) (*pb.BackupRecord, error) {
+	record := &pb.BackupRecord{}
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, record); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: %w", name, errDamagedRecord, err)
+	}
+	if record.GetFormatVersion() == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: it has no format version", name, errDamagedRecord)
+	}
+	if version := record.GetFormatVersion(); version != formatVersion {
+		return nil, apierror.New(apierror.InvalidArgument, "backup %q has format version %d, and this build of snapws reads version %d", name, version, formatVersion)
+	}
+	return record, nil
+}
+
+func readPage(ctx context.Context, store objectstore.Store, name string) (*pb.StatePage, error) {
+	compressed, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	page := &pb.StatePage{}
+	encoded, err := getDecoder().DecodeAll(compressed, nil)
+	if err != nil || getPageName(encoded) != name {
+		return nil, fmt.Errorf("%w: object %s does not match its hash", chunk.ErrCorrupt, name)
+	}
+	return page, proto.Unmarshal(encoded, page)
+}
+
+func readPack(ctx context.Context, store objectstore.Store, name string, layout pack.Layout) ([]byte, error) {
+	data, err := store.Get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if err := pack.Walk(layout, data, func(chunk.Ref, []byte) error { return nil }); err != nil {
+		return nil, fmt.Errorf("object %s: %w", name, err)
+	}
+	return data, nil
+}
+
+func isPage(object string) bool { return strings.HasPrefix(object, pageKind+"/") }

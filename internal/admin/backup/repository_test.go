@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func TestPruneDeletesOnlyUnusedObjectsOfBackups(t *testing.T) {
+	store, err := objectstore.Open(t.TempDir())
+	require.NoError(t, err)
+	obsolete, current := "20200101T000000.000Z-aaaa", newBackupName()
+	usedPack, unusedPack := "packs/"+strings.Repeat("a", 32), "packs/"+strings.Repeat("b", 32)
+	for _, name := range []string{usedPack, unusedPack, getPageName(nil), "packs/notes.txt", "state/cafe", "backups/README", "backups/" + obsolete} {
+		require.NoError(t, store.Put(t.Context(), name, nil))
+	}
+	before, err := readRecords(t.Context(), store)
+	require.NoError(t, err)
+	before.sizes, err = listObjects(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, []string{"backups/" + obsolete, unusedPack, getPageName(nil)},
+		before.listObsolete(&pb.BackupRecord{Name: current, Objects: []string{usedPack}}, 1))
+}
+
+func TestPruneCountsOnlyCompleteBackupsAndKeepsOneFromBeforeALoss(t *testing.T) {
+	before := &inventory{sizes: map[string]int64{"packs/a": 1, "packs/b": 1}, records: []*pb.BackupRecord{
+		{Name: "oldest", Objects: []string{"packs/a"}}, {Name: "complete", Objects: []string{"packs/b"}}, {Name: "incomplete", Objects: []string{"packs/c"}},
+	}}
+	require.Equal(t, []string{"backups/oldest", "packs/a"}, before.listObsolete(&pb.BackupRecord{}, 2))
+	require.Equal(t, []string{"backups/oldest", "packs/a"}, before.listObsolete(&pb.BackupRecord{LostPacks: []string{"packs/d"}}, 1))
+}
+
+func FuzzParseRecord(f *testing.F) {
+	f.Add([]byte(`{"format_version": 1, "objects": ["state/00"]}`))
+	f.Add([]byte(`{"format_version": 2}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if record, err := parseRecord("name", data); err == nil {
+			require.EqualValues(t, formatVersion, record.GetFormatVersion())
+		}
+	})
+}
+
+// FuzzRestoreRow passes a row through the decoders of a backup and of a restore.
+func FuzzRestoreRow(f *testing.F) {
+	layout := pack.Layout{FrameBytes: 10, ChunkCount: 1, DataShards: 1}
+	value, err := proto.Marshal(&pb.PackRecord{Pack: layout.ToProto([]*pb.Shard{{NodeId: 1}})})
+	require.NoError(f, err)
+	for _, key := range []string{"sP", "sS", "sG", "sr"} {
+		f.Add([]byte(key), value)
+	}
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		expected, _, inspectErr := state.InspectRow(key, value)
+		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) {
+			layout, err := pack.ParseLayout(record)
+			if err == nil {
+				require.LessOrEqual(t, layout.GetPackSize(), pack.MaxSize)
+			}
+			return record, err
+		})
+		if err == nil && inspectErr == nil {
+			actual, _, err := state.InspectRow(key, adopted)
+			require.NoError(t, err)
+			require.True(t, proto.Equal(expected, actual))
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/platform/progress"
+	"github.com/quillfern/snapws/internal/storage/consensus"
+	"github.com/quillfern/snapws/internal/storage/packstore"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Restore bootstraps one founding member of a new cluster from the backup that membership names.
+// It verifies everything that it reads, and an interrupted call can be repeated.
+func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identityDirectory string, nodeID uint64, membership *pb.Membership) error {
+	record, err := readRecord(ctx, store, membership.GetBackupName())
+	if err != nil {
+		return err
+	}
+	// The state's records compare log indexes, so the new log continues the old one's numbering.
+	logIndex := max(record.GetLogIndex(), 1)
+	return consensus.BootstrapFromState(dataDirectory, identityDirectory, nodeID, membership, logIndex, func(write func(key, value []byte) error) error {
+		seeder, err := packstore.OpenSeeder(filepath.Join(dataDirectory, packstore.DirectoryName), nodeID, membership)
+		if err != nil {
+			return err
+		}
+		progress.From(ctx).Begin("restoring", 0)
+		transfers, ctx := errgroup.WithContext(ctx)
+		transfers.SetLimit(transferCount)
+		placePack := func(source *pb.Pack) (*pb.Pack, error) {
+			object, isStored := locatePack(record, source)
+			if !isStored {
+				source.Shards = nil // It stays lost. The old holders' IDs name other nodes here.
+				return source, nil
+			}
+			placed, err := seeder.PlacePack(source)
+			if err != nil {
+				return nil, err
+			}
+			transfers.Go(func() error {
+				return seeder.WritePack(placed, func(layout pack.Layout) ([]byte, error) {
+					defer progress.From(ctx).Add(int64(layout.GetPackSize()))
+					return readPack(ctx, store, object, layout)
+				})
+			})
+			return placed, ctx.Err()
+		}
+		loadErr := visitRows(ctx, store, record, func(row *pb.StateRow) error {
+			value, err := state.AdoptRow(row.GetKey(), row.GetValue(), placePack)
+			if err != nil {
+				return err
+			}
+			return write(row.GetKey(), value)
+		})
+		return cmp.Or(transfers.Wait(), loadErr)
+	})
+}
+
+func visitRows(ctx context.Context, store objectstore.Store, record *pb.BackupRecord, visit func(*pb.StateRow) error) error {
+	for _, object := range record.GetObjects() {
+		if !isPage(object) {
+			continue
+		}
+		page, err := readPage(ctx, store, object)
+		if err != nil {
+			return err
+		}
+		for _, row := range page.GetRows() {
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package packclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/cluster/hedge"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// WaitingReadHeader marks a request that a run waits for. A node neither paces it nor queues it behind bulk reads.
+	WaitingReadHeader = "Snapws-Waiting-Read"
+	// Each ExtractParameter of a request for one frame is "OFFSET-LENGTH" of a part of the decoded frame. A node that
+	// knows it sends only those parts, and sets ExtractedHeader. One of an earlier release sends the frame.
+	ExtractParameter = "extract"
+	ExtractedHeader  = "Snapws-Extracted"
+	// MaxExtractCount bounds the parts of one request.
+	MaxExtractCount = 64
+
+	warmConnectionCount = 2
+	// maxExtractHedgeDelay is below the delay of bulk reads, which follows their much longer latency.
+	maxExtractHedgeDelay = 80 * time.Millisecond
+)
+
+type waitingReadKey struct{}
+
+// WithWaitingRead marks the reads under the returned context as those that a run waits for. They have their own
+// connections, take no slot of bulk reads, and receive only their chunks of a frame. The caller bounds their number.
+func WithWaitingRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, waitingReadKey{}, true)
+}
+
+func isWaitingRead(ctx context.Context) bool { return ctx.Value(waitingReadKey{}) != nil }
+
+func acquireBulkSlot(ctx context.Context, slots *semaphore.Weighted) (release func(), err error) {
+	if isWaitingRead(ctx) {
+		return func() {}, nil
+	}
+	return func() { slots.Release(1) }, slots.Acquire(ctx, 1)
+}
+
+// WarmConnections spares the next waiting reads a handshake with any member.
+func (c *Client) WarmConnections(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(WithWaitingRead(ctx), readStallTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, member := range c.cluster.GetMembership().GetMembers() {
+		for range warmConnectionCount {
+			group.Go(func() {
+				if request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+member.GetAddress()+ShardPathPrefix, nil); err == nil {
+					_ = c.sendRequest(member, request, func(*http.Response) error { return nil }) // The path names no shard.
+				}
+			})
+		}
+	}
+	group.Wait()
+}
+
+// extractChunks has a holder decode the one frame of chunks. It is not done if the whole frame is as cheap, or if it failed.
+func (b *readBatch) extractChunks(ctx context.Context, reader *packReader, chunks []locatedChunk) (isDone bool, _ error) {
+	frame, shardSize := chunks[0].Location, reader.layout.GetShardSize()
+	shardIndex, offset, length := frame.FrameOffset/uint32(shardSize), int(frame.FrameOffset)%shardSize, int(frame.FrameLength)
+	query, byteCount := fmt.Sprintf("?offset=%d&length=%d", offset, length), 0
+	for _, located := range chunks {
+		size := b.refs[located.refIndex].Size
+		query, byteCount = fmt.Sprintf("%s&%s=%d-%d", query, ExtractParameter, located.ChunkOffset, size), byteCount+size
+	}
+	if byteCount+1 >= length || offset+length > shardSize || len(chunks) > MaxExtractCount {
+		return false, nil
+	}
+	candidates, others := reader.splitHolders(reader.orderHolders(), shardIndex)
+	if !reader.layout.IsReplicated() {
+		candidates = append(candidates, nil)
+	}
+	results := make([][]chunk.Content, len(candidates))
+	succeeded, err := b.client.runHedged(ctx, hedge.Request{
+		Candidates: candidates, RequiredCount: 1, HedgeBytes: length * reader.layout.DataShards,
+		GetDelay: func(time.Duration) time.Duration {
+			return min(b.client.load.getReadHedgeDelay(), maxExtractHedgeDelay)
+		},
+		Attempt: func(ctx context.Context, index int) (err error) {
+			var data []byte
+			var isExtracted bool
+			if member := candidates[index]; member != nil {
+				data, isExtracted, err = b.client.getFrameParts(ctx, member, getShardURL(member, pack.ShardID{Layout: reader.layout.ID, Index: shardIndex})+query)
+			} else {
+				data = make([]byte, length)
+				err = reader.readStripe(ctx, others, offset, length, map[uint32][]byte{shardIndex: data})
+			}
+			if err == nil && !isExtracted {
+				data, err = chunk.Decode(nil, data)
+			}
+			if err == nil {
+				results[index], err = b.cutChunks(data, isExtracted, chunks)
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return ctx.Err() != nil, err
+	}
+	return true, b.deliverContents(results[succeeded[0]], chunks)
+}
+
+// getFrameParts makes one attempt.
+func (c *Client) getFrameParts(ctx context.Context, member *pb.Member, url string) (data []byte, isExtracted bool, _ error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, readStallTimeout, errStalled)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, false, err
+	}
+	err = c.sendRequest(member, request, func(response *http.Response) error {
+		if response.ContentLength < 0 || response.ContentLength > chunk.MaxEncodedSize {
+			return errors.New("the response's Content-Length is not that of a frame")
+		}
+		data, isExtracted = make([]byte, response.ContentLength), response.Header.Get(ExtractedHeader) != ""
+		count, err := io.ReadFull(response.Body, data)
+		storageFetchBytes.Add(float64(count))
+		c.health.RecordReceived(member, count)
+		return err
+	})
+	return data, isExtracted, err
+}

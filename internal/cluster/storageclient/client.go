@@ -1,0 +1,238 @@
+// Package storageclient calls the storage nodes. It finds the leader, follows it through elections, and hedges reads.
+package storageclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/health"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/platform/retry"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	// outageTimeout ends a call whose context has no deadline, once storage has been unavailable that long.
+	outageTimeout   = 10 * time.Second
+	refreshInterval = 30 * time.Second
+	// A retry adds to a busy node's load, so it waits busyDelayFactor times as long as one during an election.
+	busyDelayFactor = 32
+	maxBusyDelay    = 4 * time.Second
+	// suspicionPeriod is how long a node that failed or was slow is tried last.
+	suspicionPeriod = 5 * time.Second
+)
+
+// Chunks are compressed already, and hashes cannot be.
+var withoutCompression = connect.WithAcceptCompression("gzip", nil, nil)
+
+type node struct {
+	member *pb.Member
+	api    pbconnect.StorageServiceClient
+	// nextPollAt is by the known leader's ID in the poll, because a long poll reports only another leader. Client.mutex guards it.
+	nextPollAt map[uint64]time.Time
+	route      route
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	self          *identity.Identity
+	httpClient    *http.Client
+	mounts        mountThrottle
+	revocations   revocations
+	dataDirectory string
+	health        *health.Tracker
+	changePolls   singleflight.Group
+
+	mutex      sync.Mutex
+	membership *pb.Membership
+	// membershipIndex is a log index at which membership was current, or 0. confirmedIndex is that of the last confirmed one.
+	membershipIndex uint64
+	confirmedIndex  uint64
+	savedMembers    []*pb.Member
+	nodes           []*node
+	observedIndex   uint64
+	clock           int64
+	formatVersion   uint32
+	leader          leaderGuess
+}
+
+// New returns a client for the storage nodes listed in the identity's directory.
+func New(self *identity.Identity, httpClient *http.Client) (*Client, error) {
+	return NewWithOptions(self, httpClient, Options{})
+}
+
+// NewWithOptions is New with more sources of addresses.
+func NewWithOptions(self *identity.Identity, httpClient *http.Client, options Options) (*Client, error) {
+	client := &Client{self: self, httpClient: httpClient, dataDirectory: options.DataDirectory, leader: leaderGuess{changed: make(chan struct{})}}
+	client.health = health.NewTracker(nil)
+	client.mounts.slots = semaphore.NewWeighted(maxThrottledMounts)
+	if err := client.loadMembership(options); err != nil {
+		return nil, err
+	}
+	return client, nil
+}
+
+// findNode requires the mutex.
+func (c *Client) findNode(nodeID uint64) *node {
+	if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.member.GetId() == nodeID }); index >= 0 {
+		return c.nodes[index]
+	}
+	return nil
+}
+
+// GetMembership returns the newest membership seen. The caller must not modify it.
+func (c *Client) GetMembership() *pb.Membership {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.membership
+}
+
+// GetObservedIndex returns the highest log index of any result received.
+func (c *Client) GetObservedIndex() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.observedIndex
+}
+
+// listNodes returns the nodes in random order, with this zone's first and suspected ones last.
+func (c *Client) listNodes() []*node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	nodes := slices.Clone(c.nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	getRank := func(n *node) int {
+		switch {
+		case c.health.IsSuspect(n.member):
+			return 2
+		case n.member.GetZone() != c.self.Zone:
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return getRank(a) - getRank(b) })
+	return nodes
+}
+
+// GetHealth returns the tracker that receives the leader's reports.
+func (c *Client) GetHealth() *health.Tracker { return c.health }
+
+// Run keeps the membership and the log clock current until ctx ends.
+func (c *Client) Run(ctx context.Context) error {
+	for {
+		if err := c.Refresh(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot refresh the storage membership", "error", err)
+		}
+		if sleep(ctx, refreshInterval/2+rand.N(refreshInterval)) != nil {
+			return nil //nolint:nilerr // Cancellation is the normal end.
+		}
+	}
+}
+
+// Refresh reads the membership, the leader and the log clock from a node that knows a leader.
+func (c *Client) Refresh(ctx context.Context) error {
+	_, err := Read(ctx, c, c.getCurrentStatus)
+	return err
+}
+
+func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageServiceClient, knownLeaderID uint64) (*pb.GetNodeStatusResponse, error) {
+	status, err := api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{KnownLeaderId: knownLeaderID, KnownRevocationIndex: new(c.revocations.index.Load())})
+	if err != nil {
+		return nil, err
+	}
+	c.revocations.update(status)
+	// An older build reports its applied membership, and no index for it.
+	if index := cmp.Or(status.GetMembershipIndex(), status.GetNode().GetAppliedIndex()); status.GetLeaderId() != 0 {
+		c.UpdateMembership(status.GetMembership(), index)
+	} else {
+		c.addUnconfirmedMembership(status.GetMembership(), index)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clock, c.formatVersion = max(c.clock, status.GetClock()), max(c.formatVersion, status.GetFormatVersion())
+	if status.GetLeaderId() != 0 && status.GetTerm() >= c.leader.term {
+		c.leader.term = status.GetTerm()
+		c.leader.confirm(status.GetLeaderId())
+	}
+	return status, nil
+}
+
+// classifyError converts an RPC's error, and reports whether another attempt can succeed.
+func classifyError(err error) (coded *apierror.Error, retryable bool) {
+	coded, ok := apierror.FromConnect(err)
+	if !ok {
+		if _, ok = errors.AsType[*apierror.Error](err); !ok {
+			return apierror.New(apierror.Unavailable, "%w", err), true
+		}
+		coded = apierror.From(err)
+	}
+	return coded, coded.Code == apierror.NotLeader || coded.Code.IsRetryable() && coded.Code != apierror.NoSpace
+}
+
+var retryPolicy = retry.Policy{InitialDelay: 2 * time.Millisecond, Multiplier: 1.3, MaxDelay: 500 * time.Millisecond}
+
+// retrier paces the attempts of one call.
+type retrier struct {
+	// getDelay is nil until the first failure of an outage, which is at failingSince.
+	getDelay     retry.DelayFunc
+	failingSince time.Time
+}
+
+// runAttempts calls attempt until it returns no retryable failure, and then returns its error.
+func (r *retrier) runAttempts(ctx context.Context, attempt func() (retryable *apierror.Error, _ error)) (result error) {
+	var failure *apierror.Error
+	_ = retry.RunAttempts(ctx, func() (time.Duration, bool) { return r.getNextDelay(ctx, failure) }, func() error { // failure has the cause.
+		if failure, result = attempt(); failure == nil {
+			return nil
+		}
+		return failure
+	})
+	switch {
+	case failure == nil:
+		return result
+	case failure.Code == apierror.Busy:
+		return failure
+	}
+	return apierror.New(apierror.Unavailable, "storage is unavailable: %s", failure.Message)
+}
+
+func (r *retrier) getNextDelay(ctx context.Context, failure *apierror.Error) (_ time.Duration, isRetried bool) {
+	if r.getDelay == nil {
+		r.getDelay = retryPolicy.NewDelayFunc()
+	}
+	delay, _ := r.getDelay()
+	// Busy comes from a working leader, so it is no outage.
+	if r.failingSince.IsZero() || failure.Code == apierror.Busy {
+		r.failingSince = time.Now()
+	}
+	if failure.Code == apierror.Busy {
+		delay = min(busyDelayFactor*delay, maxBusyDelay/2+rand.N(maxBusyDelay/2))
+	}
+	return delay, !hasOutageTimedOut(ctx, r.failingSince)
+}
+
+func hasOutageTimedOut(ctx context.Context, start time.Time) bool {
+	_, hasDeadline := ctx.Deadline()
+	return !hasDeadline && time.Since(start) > outageTimeout
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

@@ -1,0 +1,53 @@
+package storageclient
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	// ChangePollPeriod is how long the leader holds a poll for changes while no generation is committed.
+	ChangePollPeriod = 5 * time.Second
+	// changePollTimeout bounds an attempt whose reply was lost while the leader stayed.
+	changePollTimeout = 2 * ChangePollPeriod
+)
+
+// PollChanges returns some of the generations after afterGeneration, or none after ChangePollPeriod. It needs format version 2.
+// Concurrent calls with the same arguments share one request and its result, which they must not modify.
+func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGeneration uint64) ([]*pb.GenerationChanges, error) {
+	results := c.changePolls.DoChan(fmt.Sprintf("%x/%d", workspaceID, afterGeneration), func() (any, error) {
+		// The request outlives its first caller by one poll, or one outage timeout, at most.
+		return c.readChanges(context.WithoutCancel(ctx), &pb.PollChangesRequest{WorkspaceId: workspaceID, AfterGeneration: afterGeneration})
+	})
+	select {
+	case result := <-results:
+		return result.Val.([]*pb.GenerationChanges), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// readChanges joins the pages of a generation that exceeds one.
+func (c *Client) readChanges(ctx context.Context, request *pb.PollChangesRequest) ([]*pb.GenerationChanges, error) {
+	var earlier []*pb.PathChange
+	for {
+		response, err := CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.PollChangesResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, changePollTimeout)
+			defer cancel()
+			return api.PollChanges(ctx, request)
+		})
+		if len(response.GetGenerations()) == 0 {
+			return nil, err
+		}
+		first := response.GetGenerations()[0]
+		if first.Changes = append(earlier, first.GetChanges()...); !response.GetIsIncomplete() {
+			return response.GetGenerations(), nil
+		}
+		earlier = first.GetChanges()
+		request.AfterPath = earlier[len(earlier)-1].GetPath()
+	}
+}

@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/quillfern/snapws/internal/platform/requestbody"
+)
+
+// A TLS handshake costs a server far more than a request, and HTTP/1.1 opens a connection for each
+// request that finds none idle. Without the limits in this file, a slow server attracts
+// handshakes until Raft misses its heartbeats. See journal/overload.md.
+const (
+	acceptRatePerCore = 250
+	acceptBurst       = 256
+	// With over busyRequestCount requests in progress, connections wait for a slot to deliver what they have read.
+	busyRequestCount = 256
+	readSlotsPerCore = 2
+	// slowDialAge is the age of a pending dial at which further dials to its address wait for it.
+	slowDialAge = 100 * time.Millisecond
+)
+
+// admissionListener leaves connections beyond its rate in the kernel's backlog, and requests beyond the processors' capacity in its socket buffers.
+type admissionListener struct {
+	net.Listener
+	limiter *rate.Limiter
+	// requestCount is the number of requests in progress.
+	requestCount atomic.Int64
+	readSlots    chan struct{}
+}
+
+func newAdmissionListener(listener net.Listener) *admissionListener {
+	coreCount := runtime.GOMAXPROCS(0)
+	return &admissionListener{
+		Listener: listener, limiter: rate.NewLimiter(rate.Limit(acceptRatePerCore*coreCount), acceptBurst),
+		readSlots: make(chan struct{}, readSlotsPerCore*coreCount),
+	}
+}
+
+func (l *admissionListener) Accept() (net.Conn, error) {
+	time.Sleep(l.limiter.Reserve().Delay())
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &admittedConnection{Conn: connection, listener: l}, nil
+}
+
+type admittedConnection struct {
+	net.Conn
+	listener *admissionListener
+	// hasPriority is set once the peer is known to be a storage node.
+	hasPriority atomic.Bool
+}
+
+// Read keeps the run queue short on a busy server. Goroutines have no priorities, so thousands of requests that
+// arrive at once would delay Raft's past the election timeout. A slot is held for one pass through the run queue.
+func (c *admittedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 && c.listener.requestCount.Load() > busyRequestCount && !c.hasPriority.Load() {
+		c.listener.readSlots <- struct{}{}
+		runtime.Gosched()
+		<-c.listener.readSlots
+	}
+	return count, err
+}
+
+type requestContextKey struct{}
+
+// requestContextSender passes a request's context to the dial function, whose own context outlives the request.
+type requestContextSender struct{ *http.Transport }
+
+func (s requestContextSender) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	request = request.WithContext(context.WithValue(request.Context(), requestContextKey{}, ctx))
+	if err := requestbody.Buffer(request); err != nil {
+		return nil, err
+	}
+	return s.Transport.RoundTrip(request)
+}
+
+type pendingDial struct {
+	start time.Time
+	done  chan struct{}
+}
+
+// dialGate admits parallel dials to an address only while that address completes them quickly.
+type dialGate struct {
+	// pending maps an address to the *pendingDial by which it is judged.
+	pending sync.Map
+}
+
+// admitDial returns the function to call when the dial ends. It fails if the request of dialContext ends first.
+func (g *dialGate) admitDial(dialContext context.Context, address string) (finish func(), err error) {
+	ctx, _ := dialContext.Value(requestContextKey{}).(context.Context)
+	for {
+		value, isLoaded := g.pending.LoadOrStore(address, &pendingDial{time.Now(), make(chan struct{})})
+		dial, _ := value.(*pendingDial)
+		if !isLoaded {
+			return func() { g.pending.Delete(address); close(dial.done) }, nil
+		}
+		if time.Since(dial.start) < slowDialAge {
+			return func() {}, nil
+		}
+		select {
+		case <-dial.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

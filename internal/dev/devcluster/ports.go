@@ -1,0 +1,85 @@
+package devcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/gofrs/flock"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// A dead node must find its ports free when it restarts. So ports come from outside the
+// kernel's ephemeral range, in blocks that a cluster claims for as long as its directory exists.
+const (
+	firstPort = 10000
+	lastPort  = 65535
+	blockSize = 20
+)
+
+func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// getClaimDirectory ignores TMPDIR, because all clusters of the user must agree on it.
+func getClaimDirectory() string { return "/tmp/snapws-ports-" + strconv.Itoa(os.Getuid()) }
+
+func allocatePorts(clusterDirectory string, count int) ([]int, error) {
+	if err := os.MkdirAll(getClaimDirectory(), 0o700); err != nil {
+		return nil, err
+	}
+	lock := flock.New(filepath.Join(getClaimDirectory(), "lock"))
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	var ports []int
+	for _, base := range listPortBlocks() {
+		if len(ports) < count && claimBlock(base, clusterDirectory) {
+			for offset := range blockSize {
+				ports = append(ports, base+offset)
+			}
+		}
+	}
+	if len(ports) < count {
+		return nil, apierror.New(apierror.Unavailable, "found %d free ports of %d: remove the directories of unused clusters, which %s lists",
+			len(ports), count, getClaimDirectory())
+	}
+	return ports, nil
+}
+
+// listPortBlocks returns the first port of each block, in random order, with those in the ephemeral range last.
+func listPortBlocks() []int {
+	firstEphemeral, lastEphemeral := 32768, 60999
+	if data, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(data), &firstEphemeral, &lastEphemeral) // The defaults remain.
+	}
+	var stable, ephemeral []int
+	for _, index := range rand.Perm((lastPort - firstPort) / blockSize) {
+		if base := firstPort + index*blockSize; base+blockSize <= firstEphemeral || base > lastEphemeral {
+			stable = append(stable, base)
+		} else {
+			ephemeral = append(ephemeral, base)
+		}
+	}
+	return append(stable, ephemeral...)
+}
+
+// claimBlock records a claim as a symbolic link to the cluster. A dangling link is a stale claim.
+func claimBlock(base int, clusterDirectory string) bool {
+	claim := filepath.Join(getClaimDirectory(), strconv.Itoa(base))
+	if _, err := os.Stat(claim); err == nil {
+		return false
+	}
+	for offset := range blockSize {
+		listener, err := net.Listen("tcp", formatAddress(base+offset))
+		if err != nil {
+			return false
+		}
+		_ = listener.Close()
+	}
+	_ = os.Remove(claim) // Symlink fails if a stale claim remains.
+	return os.Symlink(clusterDirectory, claim) == nil
+}

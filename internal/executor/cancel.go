@@ -1,0 +1,81 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"time"
+	"unicode/utf8"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxCanceledCalls bounds the IDs that are remembered, each for as long as a call of Mount can be overtaken by its cancellation.
+	maxCanceledCalls = 4 * maxConcurrentCalls
+	maxCallIDBytes   = 128
+	// cancelTimeout bounds the removal of a mount, which goes on if the caller leaves.
+	cancelTimeout = time.Minute
+)
+
+// CancelMount records the call's ID and then looks for its mount, and Mount adds its mount and then looks for the ID. So one of them sees the other.
+func (s *service) CancelMount(ctx context.Context, request *pb.CancelMountRequest) (*pb.UnmountResponse, error) {
+	callID := request.GetRequestId()
+	if callID == "" || len(callID) > maxCallIDBytes {
+		return nil, apierror.New(apierror.InvalidArgument, "request_id has %d bytes, expected 1 to %d", len(callID), maxCallIDBytes)
+	}
+	s.mounts.canceledCalls.Add(callID, struct{}{})
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cancelTimeout)
+	defer cancel()
+	m, err := s.mounts.find(request.GetDirectory(), getCaller(ctx))
+	if err != nil {
+		return &pb.UnmountResponse{}, nil //nolint:nilerr // The call cannot have mounted there either.
+	}
+	if status := m.status.Load(); status != nil && status.record.GetCallId() != callID {
+		return &pb.UnmountResponse{}, nil
+	}
+	if err := m.acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer m.release()
+	if m.isRemoved || m.record.GetCallId() != callID || !mayUse(ctx, m.record) {
+		return &pb.UnmountResponse{}, nil
+	}
+	if err := m.commitState.ResolvePending(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.UnmountResponse{}, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
+}
+
+// checkNotCanceled is called once the mount of record is in the table.
+func (s *service) checkNotCanceled(record *pb.LocalMount) error {
+	if s.mounts.canceledCalls.Contains(record.GetCallId()) {
+		return apierror.New(apierror.Unavailable, "nothing was mounted at %q: %w", record.GetDirectory(), errMountCanceled)
+	}
+	return nil
+}
+
+// getCallID returns the call's request ID, or "" if CancelMount would not accept it.
+func getCallID(ctx context.Context) string {
+	if callID := transport.GetRequestID(ctx); len(callID) <= maxCallIDBytes && utf8.ValidString(callID) {
+		return callID
+	}
+	return ""
+}
+
+// canceledCode is the code, in metrics and logs only, of a call that failed because its caller left. No alert includes it.
+const canceledCode = "canceled"
+
+var errMountCanceled = errors.New("its caller canceled it")
+
+// isCanceled reports whether a call's error only follows from the end of its connection, from CancelMount, or from the timeout of a watch.
+func isCanceled(ctx context.Context, err error) bool {
+	if err == nil || errors.Is(err, errMountCanceled) || errors.Is(err, errWatchEnded) {
+		return err != nil
+	}
+	code := apierror.From(err).Code
+	isInterrupted := code == apierror.Unavailable || code == apierror.OutcomeUnknown || code == apierror.Busy || code == apierror.Internal
+	return errors.Is(ctx.Err(), context.Canceled) && isInterrupted && !errors.Is(err, errHandlerPanicked)
+}

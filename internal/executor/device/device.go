@@ -1,0 +1,161 @@
+// Package device shows incomplete cache segments to the kernel as virtual files, whose reads wait for missing content.
+//
+//	run -> overlayfs -> EROFS -> virtual file -> device server -> the segment's sparse file
+//	                                                  | miss, fill
+//	                                               executor -> peers and storage
+//
+// The server is a process of its own, so that reads survive the executor's restart. Its invariants (I3):
+//
+//  1. A read gets all of its bytes or EIO, never a short reply, which the kernel would fill with zeros.
+//  2. A block is served only after the executor has reported that it wrote verified content there.
+//     That knowledge is only in memory, and an incomplete segment has no name, so a power loss leaves nothing to distrust.
+//  3. Before a read fails, a durable record names its segment.
+//  4. A server that ends while a virtual file is open leaves its marker, which the executor turns into such a record for the server.
+//     After a reboot that holds only for the mounts that changed after the server's end, whose time the kernel records.
+//
+// A mount that depends on a recorded segment or server cannot commit.
+package device
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/durable"
+)
+
+const (
+	blockSize = 4096
+	// maxPacketBytes has room for the presence of a segment of 1 GiB.
+	maxPacketBytes = 64 << 10
+	maxFileCount   = 2
+)
+
+// ID names a segment or an instance of the server.
+type ID = id.Segment
+
+// directory holds the files that a server and its executor share.
+type directory string
+
+func (d directory) getSocketPath() string { return filepath.Join(string(d), "socket") }
+func (d directory) getLockPath() string   { return filepath.Join(string(d), "lock") }
+func (d directory) getLogPath() string    { return filepath.Join(string(d), "log") }
+
+// getMarkerPath names the file that holds the running server's ID, followed by the ID of the boot.
+func (d directory) getMarkerPath() string  { return filepath.Join(string(d), "running") }
+func (d directory) getFailurePath() string { return filepath.Join(string(d), "failed") }
+
+// recordFailure is idempotent. The record is an empty file, which also fits on a full disk.
+func (d directory) recordFailure(failedID ID) error {
+	if err := durable.MakeDirectories(d.getFailurePath(), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(d.getFailurePath(), failedID.String()), nil, 0o600)
+}
+
+// recordLostServer turns the marker of a server that no longer runs into a failure. The caller holds the lock.
+// After a reboot it records only when the server ended, because its readers may have ended with it.
+func (d directory) recordLostServer() error {
+	marker, err := os.ReadFile(d.getMarkerPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	bootID, bootErr := readBootID()
+	if err = errors.Join(err, bootErr); err == nil && len(marker) > id.Size && string(marker[id.Size:]) == bootID {
+		err = d.recordFailure(ID(marker))
+	} else if err == nil && len(marker) > id.Size {
+		err = d.recordOutage(ID(marker))
+	}
+	if err != nil {
+		return fmt.Errorf("record that the device server was lost: %w", err)
+	}
+	return os.Remove(d.getMarkerPath())
+}
+
+func readBootID() (string, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(bootID), err
+}
+
+// Presence has one bit for each block of a segment.
+type Presence []byte
+
+// HasRange reports whether every block that overlaps the range is present.
+func (p Presence) HasRange(offset, length int64) bool {
+	for block := offset / blockSize; block*blockSize < offset+length; block++ {
+		if block/8 >= int64(len(p)) || p[block/8]&(1<<(block%8)) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (p Presence) addRange(offset, length int64) {
+	for block := max(offset, 0) / blockSize; block < (offset+length)/blockSize && block/8 < int64(len(p)); block++ {
+		p[block/8] |= 1 << (block % 8)
+	}
+}
+
+// connection carries one message, and the files that accompany it, in each packet. Any goroutine may send, and one receives.
+type connection struct {
+	*net.UnixConn
+	buffer []byte
+}
+
+func newConnection(socket *net.UnixConn) *connection {
+	return &connection{socket, make([]byte, maxPacketBytes)}
+}
+
+func (c *connection) sendMessage(message proto.Message, descriptors ...int) error {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	var rights []byte
+	if len(descriptors) > 0 {
+		rights = unix.UnixRights(descriptors...)
+	}
+	_, _, err = c.WriteMsgUnix(data, rights, nil)
+	return err
+}
+
+// receiveMessage returns the files that came with message. The caller closes them.
+func (c *connection) receiveMessage(message proto.Message) (files []*os.File, err error) {
+	control := make([]byte, unix.CmsgSpace(4*maxFileCount))
+	length, controlLength, flags, _, err := c.ReadMsgUnix(c.buffer, control)
+	if err != nil {
+		return nil, err
+	}
+	headers, err := unix.ParseSocketControlMessage(control[:controlLength])
+	for index := range headers {
+		descriptors, parseErr := unix.ParseUnixRights(&headers[index])
+		err = errors.Join(err, parseErr)
+		for _, descriptor := range descriptors {
+			files = append(files, os.NewFile(uintptr(descriptor), "segment"))
+		}
+	}
+	switch {
+	case length == 0:
+		err = io.EOF
+	case flags&(unix.MSG_TRUNC|unix.MSG_CTRUNC) != 0:
+		err = errors.New("a packet or its descriptors were truncated")
+	}
+	if err = errors.Join(err, proto.Unmarshal(c.buffer[:length], message)); err != nil {
+		closeFiles(files)
+		return nil, err
+	}
+	return files, nil
+}
+
+func closeFiles(files []*os.File) {
+	for _, file := range files {
+		file.Close()
+	}
+}

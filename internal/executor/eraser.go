@@ -1,0 +1,153 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/durable"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	purgePollInterval = 4 * time.Second
+	// maxErasureTasks stops the reading of purges, which bounds the list in each renewal.
+	maxErasureTasks     = 4096
+	erasedIndexFileName = "erased-index"
+)
+
+// An eraser follows the cluster's finished purges, and removes their content from this executor's files. See journal/purge.md.
+//
+// A task that waits for a mount delays no other. The file at path has the index up to which no task is left,
+// so a restart, also on an older copy of the data directory, repeats every task that it needs.
+type eraser struct {
+	*service
+	path string
+	// listedIndex is the finish_index up to which each purge is erased or has a task.
+	listedIndex, savedIndex uint64
+	tasks                   []*erasureTask
+}
+
+type erasureTask struct {
+	// finishIndex is 0 for the task that stands for all purges that storage no longer lists.
+	finishIndex uint64
+	erasures    []*cache.Erasure
+	// endedPaths are files of ended mounts that are still being deleted.
+	endedPaths []string
+}
+
+// A layerDropper is a backend that caches images of manifests.
+type layerDropper interface{ DropLayers(id.Workspace) }
+
+// newEraser reports the saved progress, so it precedes the first renewal.
+func (s *service) newEraser() *eraser {
+	e := &eraser{service: s, path: filepath.Join(s.dataDirectory, erasedIndexFileName)}
+	e.savedIndex = durable.ReadNumber(e.path)
+	e.listedIndex = e.savedIndex
+	s.session.SetErasureProgress(&pb.ErasureProgress{Index: e.savedIndex})
+	return e
+}
+
+func (e *eraser) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(purgePollInterval/2 + rand.N(purgePollInterval)):
+		}
+		if !e.storage.IsActive(format.StateVersion2) {
+			continue
+		}
+		if err := e.addTasks(ctx); err != nil {
+			slog.Debug("cannot list the purges", "error", err) // The session reports an outage.
+		}
+		if err := e.advanceTasks(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot erase purged content yet", "error", err)
+		}
+	}
+}
+
+func (e *eraser) addTasks(ctx context.Context) error {
+	if len(e.tasks) >= maxErasureTasks {
+		return nil
+	}
+	request := &pb.ListPurgesRequest{AfterIndex: e.listedIndex}
+	response, err := storageclient.Read(ctx, e.storage, func(ctx context.Context, api storageAPI) (*pb.ListPurgesResponse, error) {
+		return api.ListPurges(ctx, request)
+	})
+	if err != nil || response.GetLastIndex() == e.listedIndex {
+		return err
+	}
+	endedPaths := statedir.ListEndedPaths(e.mountDirectory)
+	if response.GetIsIncomplete() {
+		e.addTask(0, e.fetcher.NewFullErasure(), endedPaths)
+	}
+	for _, record := range response.GetPurges() {
+		var workspaceID, rootID id.Workspace
+		copy(workspaceID[:], record.GetWorkspaceId())
+		copy(rootID[:], record.GetRootId())
+		var erasures []*cache.Erasure
+		if record.GetBeforeGeneration() > 1 {
+			erasures = e.fetcher.NewErasures(workspaceID, rootID, manifest.Generation(record.GetBeforeGeneration()))
+		}
+		e.addTask(record.GetFinishIndex(), erasures, endedPaths)
+	}
+	e.listedIndex = response.GetLastIndex()
+	return nil
+}
+
+func (e *eraser) addTask(finishIndex uint64, erasures []*cache.Erasure, endedPaths []string) {
+	if dropper, ok := e.backend.(layerDropper); ok {
+		for _, erasure := range erasures {
+			dropper.DropLayers(erasure.WorkspaceID())
+		}
+	}
+	e.tasks = append(e.tasks, &erasureTask{finishIndex, erasures, slices.Clone(endedPaths)})
+}
+
+// advanceTasks removes the tasks that it can finish, and reports the progress.
+func (e *eraser) advanceTasks(ctx context.Context) (err error) {
+	for _, task := range e.tasks {
+		task.erasures = slices.DeleteFunc(task.erasures, func(erasure *cache.Erasure) bool {
+			isDone, erasureErr := e.fetcher.AdvanceErasure(erasure)
+			err = errors.Join(err, erasureErr)
+			return isDone
+		})
+		task.endedPaths = slices.DeleteFunc(task.endedPaths, func(path string) bool { _, err := os.Lstat(path); return os.IsNotExist(err) })
+	}
+	isDone := func(task *erasureTask) bool { return len(task.erasures)+len(task.endedPaths) == 0 }
+	if slices.ContainsFunc(e.tasks, isDone) {
+		// This comes last, because a task may have waited for a mount to end.
+		if storeErr := e.store.EraseDeleted(ctx); storeErr != nil {
+			return errors.Join(err, storeErr)
+		}
+		e.tasks = slices.DeleteFunc(e.tasks, isDone)
+	}
+	progress, erasedIndex := &pb.ErasureProgress{Index: e.listedIndex}, e.listedIndex
+	for _, task := range e.tasks {
+		if task.finishIndex == 0 {
+			progress.Index, erasedIndex = 0, 0
+			break
+		}
+		progress.PendingIndexes, erasedIndex = append(progress.PendingIndexes, task.finishIndex), min(erasedIndex, task.finishIndex-1)
+	}
+	if erasedIndex != e.savedIndex {
+		if writeErr := durable.WriteNumber(e.path, erasedIndex); writeErr != nil {
+			return errors.Join(err, writeErr)
+		}
+		e.savedIndex = erasedIndex
+	}
+	e.session.SetErasureProgress(progress)
+	return err
+}

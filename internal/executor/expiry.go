@@ -1,0 +1,225 @@
+package executor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	expiryTick = 250 * time.Millisecond
+	// expiryRetryInterval follows an attempt that left the mount in place.
+	expiryRetryInterval = 3 * time.Second
+	// expiryResolveTimeout bounds how long an attempt holds a mount while storage does not answer about its pending commit.
+	expiryResolveTimeout = 5 * time.Second
+)
+
+// A servingClock measures the time for which this process has accepted renewals. It stands still until the first tick, and while the process is paused.
+type servingClock struct {
+	mutex    sync.Mutex
+	elapsed  time.Duration
+	lastTick time.Time
+}
+
+func (c *servingClock) read(isTick bool) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, elapsed := time.Now(), c.elapsed
+	if !c.lastTick.IsZero() {
+		elapsed += min(now.Sub(c.lastTick), 2*expiryTick)
+	}
+	if isTick {
+		c.elapsed, c.lastTick = elapsed, now
+	}
+	return elapsed
+}
+
+// expiry is the state of a mount's TTL. It is not stored, so a restart renews every mount.
+//
+// A renewal takes no lock, so that a long commit cannot delay it. It stores renewedClock and then reads isUnmounting, and an
+// expiry does the reverse. So either the expiry sees the renewal, or the renewal waits for the unmount and reports its result.
+type expiry struct {
+	renewedClock atomic.Int64
+	isUnmounting atomic.Bool
+	// blockReason says why the last attempt left the mount in place.
+	blockReason atomic.Pointer[string]
+	// dueClock is when the next attempt may start. isRunning is set during one.
+	dueClock  atomic.Int64
+	isRunning atomic.Bool
+	// checkpointedTree is the content of the last attempt's checkpoint, which later attempts rely on for half its lifetime. The mount's lock guards both.
+	checkpointedTree   *manifest.Tree
+	checkpointDeadline time.Time
+}
+
+func (s *service) renewMount(m *mount) {
+	m.expiry.renewedClock.Store(int64(s.mounts.clock.read(false)))
+}
+
+func (s *service) isExpired(e *expiry, record *pb.LocalMount) bool {
+	return e != nil && record.GetTtlNs() > 0 && int64(s.mounts.clock.read(false))-e.renewedClock.Load() > record.GetTtlNs()
+}
+
+// describeExpiry returns the problem of a mount whose TTL has passed, or "".
+func (s *service) describeExpiry(status *mountStatus) string {
+	if !s.isExpired(status.expiry, status.record) {
+		return ""
+	}
+	problem := fmt.Sprintf("it was not renewed for its TTL of %v", time.Duration(status.record.GetTtlNs()))
+	if blockReason := status.expiry.blockReason.Load(); blockReason != nil {
+		return problem + ", and cannot be unmounted yet: " + *blockReason
+	}
+	return problem + ", and is being unmounted"
+}
+
+// checkNotRenewed refuses the cleanup of an acquired mount whose TTL has not passed.
+func (s *service) checkNotRenewed(m *mount) error {
+	if m.record.GetTtlNs() > 0 && !s.isExpired(&m.expiry, m.record) {
+		return apierror.New(apierror.Busy, "%q was mounted or renewed within its TTL of %v", m.directory, time.Duration(m.record.GetTtlNs()))
+	}
+	return nil
+}
+
+func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.MountInfo, error) {
+	if err := validateTTL(request.GetTtlNs()); err != nil {
+		return nil, err
+	}
+	m, err := s.mounts.find(request.GetDirectory(), getCaller(ctx))
+	if err != nil {
+		return nil, err
+	}
+	if status := m.status.Load(); status != nil && mayUse(ctx, status.record) {
+		s.renewMount(m)
+		if request.TtlNs == nil && !m.expiry.isUnmounting.Load() && s.mounts.get(m.directory) == m {
+			return s.describeMount(status), nil
+		}
+	}
+	if m, err = s.acquireMount(ctx, request.GetDirectory()); err != nil {
+		return nil, err
+	}
+	defer m.release()
+	if s.renewMount(m); request.TtlNs != nil && request.GetTtlNs() != m.record.GetTtlNs() {
+		for _, i := range m.listInstances() {
+			record := proto.CloneOf(i.record)
+			record.TtlNs = request.GetTtlNs()
+			if err := s.replaceRecord(i, record); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return s.describeMount(m.getStatus()), nil
+}
+
+// expireMounts runs the clock and unmounts the mounts whose TTL has passed, until ctx ends.
+func (s *service) expireMounts(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ticker := time.NewTicker(expiryTick)
+	defer ticker.Stop()
+	due := make(chan *mount, maxMountCount) // A mount is in it at most once.
+	defer close(due)
+	for range maxConcurrentCheckpoints {
+		workers.Go(func() {
+			for m := range due {
+				s.attemptExpiry(ctx, m)
+			}
+		})
+	}
+	for {
+		clock := int64(s.mounts.clock.read(true))
+		for _, m := range s.mounts.list() {
+			status, e := m.status.Load(), &m.expiry
+			if status != nil && s.isExpired(e, status.record) && clock >= e.dueClock.Load() && len(due) < cap(due) && !e.isRunning.Swap(true) {
+				due <- m
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// attemptExpiry leaves a mount that a call is using to a later tick.
+func (s *service) attemptExpiry(ctx context.Context, m *mount) {
+	e := &m.expiry
+	defer e.isRunning.Store(false)
+	acquireContext, cancel := context.WithTimeout(ctx, expiryTick)
+	defer cancel()
+	if ctx.Err() != nil || m.acquire(acquireContext) != nil {
+		return
+	}
+	defer m.release()
+	if m.isRemoved || !s.isExpired(e, m.record) {
+		return
+	}
+	err := s.expireMount(ctx, m)
+	switch e.dueClock.Store(int64(s.mounts.clock.read(false) + expiryRetryInterval)); {
+	case m.isRemoved:
+		slog.Info("unmounted a mount whose TTL had passed", "workspace", m.record.GetWorkspace().GetName(), "directory", m.directory, "labels", m.record.GetLabels())
+	case err == nil || ctx.Err() != nil:
+		e.blockReason.Store(nil)
+	case e.blockReason.Swap(new(err.Error())) == nil:
+		slog.Warn("cannot unmount a mount whose TTL has passed", "directory", m.directory, "labels", m.record.GetLabels(), "error", err)
+	}
+}
+
+// expireMount unmounts an acquired mount, unless it is renewed meanwhile. It makes a checkpoint only once no process uses the mount.
+func (s *service) expireMount(ctx context.Context, m *mount) error {
+	e := &m.expiry
+	resolveContext, cancel := context.WithTimeout(ctx, expiryResolveTimeout)
+	defer cancel()
+	if err := m.commitState.ResolvePending(resolveContext); err != nil {
+		return err
+	}
+	if time.Now().After(e.checkpointDeadline) {
+		e.checkpointedTree = nil
+	}
+	check := func(capture *snapshot.Capture) error {
+		if e.checkpointedTree != nil && hasSameContent(*e.checkpointedTree, capture.Tree) {
+			return nil
+		}
+		return m.checkSaved(ctx, capture)
+	}
+	if m.record.GetDiscardsOnExpiry() {
+		check = nil
+	}
+	unmount := func() error {
+		e.isUnmounting.Store(true)
+		defer e.isUnmounting.Store(false)
+		if !s.isExpired(e, m.record) {
+			return nil
+		}
+		return s.endMount(ctx, m, check)
+	}
+	if err := unmount(); !apierror.HasCode(err, apierror.UncommittedChanges) {
+		return err
+	}
+	response, tree, err := s.checkpointMount(ctx, m, 0, false)
+	if err != nil {
+		return fmt.Errorf("its changes need a checkpoint: %w", err)
+	}
+	info := response.GetCheckpoint()
+	e.checkpointedTree, e.checkpointDeadline = &tree, time.Now().Add(time.Duration(info.GetExpiresNs()-info.GetCreatedNs())/2)
+	logCheckpoint("made a checkpoint of a mount whose TTL had passed", m.directory, info)
+	return unmount()
+}
+
+func hasSameContent(a, b manifest.Tree) bool {
+	for before, after := range manifest.Diff(a, b) {
+		if !before.HasSameContent(after) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,249 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/device"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/retry"
+)
+
+const maxRetryDelay = 2 * time.Second
+
+// attachOnDemand plans the view's missing chunks. It fetches them only if they are too few for a plan, which takes as long as finding their source.
+func (o *operation) attachOnDemand(ctx context.Context, view *View) error {
+	if err := o.retireFailedSegments(view); err != nil {
+		return err
+	}
+	awaitedBytes, _ := o.SummarizeAwaited()
+	view.awaitedBytes.Store(awaitedBytes)
+	for range maxRoundCount {
+		if view.Attach() {
+			view.isComplete.Store(true)
+			return nil
+		}
+		few, unplannedBytes, err := o.PlanTree(view.Tree())
+		if apierror.HasCode(err, apierror.NoSpace) && o.Reclaim() {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if len(few) > 0 {
+			downloads, err := o.joinDownloads(view, false, func() []chunk.Ref { return few })
+			if err == nil {
+				err = waitForDownloads(ctx, view.Key(), downloads, true)
+			}
+			if err != nil {
+				return err
+			}
+		} else if view.awaitedBytes.Add(unplannedBytes); view.AttachPlanned() {
+			return o.connectDevices(view)
+		}
+	}
+	return newLostChunksError(view)
+}
+
+// retireFailedSegments keeps a new mount apart from those whose reads have failed.
+func (o *operation) retireFailedSegments(view *View) error {
+	if o.fetcher.config.Devices == nil || o.MarkComplete(view.Key()) {
+		return nil
+	}
+	failures, err := o.fetcher.config.Devices.ListFailures()
+	if len(failures) > 0 {
+		o.RetireSegments(func(segment *cache.Segment) bool { return failures[segment.ID()] })
+	}
+	return err
+}
+
+func (o *operation) connectDevices(view *View) (err error) {
+	if devices := o.fetcher.config.Devices; devices != nil {
+		view.session, err = devices.Connect()
+	}
+	return err
+}
+
+// GetDeviceServer returns the server through which a mount of the view reads, or zero if it reads complete files.
+func (v *View) GetDeviceServer() id.Segment {
+	if v.session == nil {
+		return id.Segment{}
+	}
+	return v.session.ServerID
+}
+
+// ListReadDependencies returns the IDs under which the device server records a failed read of the view's mount.
+func (v *View) ListReadDependencies() (dependencies [][]byte) {
+	if v.session == nil {
+		return nil
+	}
+	for _, segment := range v.ListAttached() {
+		dependencies = append(dependencies, segment.ID().Bytes())
+	}
+	return append(dependencies, v.session.ServerID.Bytes())
+}
+
+// OpenSegment opens the file from which the kernel reads an attached segment. That of an incomplete segment is virtual.
+func (v *View) OpenSegment(path string) (_ *os.File, isVirtual bool, _ error) {
+	segment := v.FindSegment(path)
+	if segment == nil || !segment.IsIncomplete() {
+		file, err := os.Open(path)
+		return file, false, err
+	}
+	if v.session == nil {
+		return nil, false, errors.New("an incomplete segment needs a device server")
+	}
+	v.workspace.fetcher.segmentOwners.Store(segment.ID(), v.WorkspaceID())
+	file, err := v.session.OpenFile(segment.ID(), segment)
+	return file, true, err
+}
+
+// HandOverMount is device.Client.CloseMount for a mount of the view.
+func (v *View) HandOverMount(descriptor int) {
+	if v.session != nil {
+		v.workspace.fetcher.config.Devices.CloseMount(descriptor)
+	}
+}
+
+// CheckReachable fails unless the view is complete, or a source delivers some of what it lacks (P5).
+func (v *View) CheckReachable(ctx context.Context) error {
+	if v.IsComplete() {
+		return nil
+	}
+	awaitedBytes, smallest := v.workspace.SummarizeAwaited()
+	if awaitedBytes == 0 {
+		return nil
+	}
+	if err := v.workspace.fetchChunks(ctx, []chunk.Ref{smallest}, false); err != nil && !apierror.HasCode(err, apierror.NotFound) {
+		return apierror.New(apierror.Unavailable, "no source of the content that generation %d lacks is reachable: %w", v.Generation(), err)
+	}
+	return nil
+}
+
+// A completion downloads what a view lacks. It outlasts the view, so that the workspace's next mount is warm.
+type completion struct {
+	view   *View
+	cancel context.CancelFunc
+	done   chan struct{}
+}
+
+func (o *operation) startCompletion(view *View) {
+	f := o.fetcher
+	ctx, cancel := context.WithCancel(f.ctx)
+	c := &completion{view: view, cancel: cancel, done: make(chan struct{})}
+	f.completions.Store(c, nil)
+	o.retain()
+	own := &View{Pin: o.Pin(id.Mount{}, view.Key(), view.Tree()), workspace: o.workspace}
+	f.startTask(func() {
+		defer close(c.done)
+		defer f.completions.Delete(c)
+		defer cancel()
+		defer own.Release()
+		err := retryTransient(ctx, func() error {
+			err := o.completeView(ctx, own)
+			if view.isReleased.Load() {
+				return retry.MarkPermanent(err)
+			}
+			return err
+		})
+		if err == nil {
+			view.isComplete.Store(true)
+			err = own.Persist(false)
+		}
+		if err != nil {
+			slog.Debug("a background download ended early", "workspace", o.ID(), "error", err)
+		} else if o.request.OnComplete != nil && o.GetCompleteKey() == own.Key() {
+			o.request.OnComplete(own)
+		}
+	})
+}
+
+// stopOrphanedCompletions lets the cache evict the workspaces that only a completion uses. It reports whether there was one.
+func (f *Fetcher) stopOrphanedCompletions() (hasStopped bool) {
+	return f.stopCompletions(func(view *View) bool { return view.isReleased.Load() })
+}
+
+func (f *Fetcher) stopCompletions(isSelected func(*View) bool) (hasStopped bool) {
+	for key := range f.completions.Range {
+		if c := key.(*completion); isSelected(c.view) {
+			c.cancel()
+			<-c.done
+			hasStopped = true
+		}
+	}
+	return hasStopped
+}
+
+// retryTransient repeats attempt until ctx ends, or storage says that it does not have the content.
+func retryTransient(ctx context.Context, attempt func() error) error {
+	return retry.Policy{InitialDelay: 50 * time.Millisecond, MaxDelay: maxRetryDelay, Multiplier: 1.5}.RunAttempts(ctx, func() error {
+		err := attempt()
+		if apierror.HasCode(err, apierror.NotFound) {
+			err = retry.MarkPermanent(err)
+		}
+		return err
+	})
+}
+
+// handleMiss is the device.MissHandler.
+func (f *Fetcher) handleMiss(ctx context.Context, segmentID id.Segment, offset, length int64) error {
+	owner, found := f.segmentOwners.Load(segmentID)
+	if !found {
+		// The segment is complete, and the server has been told, or no mount uses it.
+		return nil
+	}
+	w, err := f.acquire(owner.(id.Workspace))
+	if err != nil {
+		return err
+	}
+	defer w.release()
+	return retryTransient(ctx, func() error {
+		return w.FillRange(segmentID, offset, length, func(refs []chunk.Ref) error { return w.fetchChunks(ctx, refs, true) })
+	})
+}
+
+func (w *workspace) raiseMinIndex(index uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.minIndex.Store(max(w.minIndex.Load(), index))
+}
+
+// segmentObserver passes the cache's reports to the device server.
+type segmentObserver struct {
+	*device.Client
+	fetcher *Fetcher
+}
+
+func (o segmentObserver) ReleaseSegment(segmentID id.Segment) {
+	o.Client.ReleaseSegment(segmentID)
+	o.fetcher.segmentOwners.Delete(segmentID)
+}
+
+// inheritSegments keeps the workspaces of an earlier process's incomplete segments loaded until ReleaseUnrecovered.
+func (f *Fetcher) inheritSegments() error {
+	var workspaceIDs []id.Workspace
+	for _, segment := range f.config.Inherited {
+		workspaceID, err := f.cache.InheritSegment(cache.InheritedSegment{
+			ID: segment.ID, File: segment.File, Plan: segment.Plan, HasRange: segment.Presence.HasRange,
+		})
+		if err != nil {
+			return err
+		}
+		f.segmentOwners.Store(segment.ID, workspaceID)
+		workspaceIDs = append(workspaceIDs, workspaceID)
+	}
+	f.config.Inherited = nil
+	for _, workspaceID := range workspaceIDs {
+		w, err := f.acquire(workspaceID)
+		if err != nil {
+			return err
+		}
+		f.inheritors = append(f.inheritors, w)
+	}
+	return nil
+}

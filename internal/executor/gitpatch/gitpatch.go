@@ -1,0 +1,142 @@
+// Package gitpatch formats the difference of two manifest entries as git diff does.
+package gitpatch
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/rogpeppe/go-internal/diff"
+
+	"github.com/quillfern/snapws/internal/format/manifest"
+)
+
+const (
+	// MaxTextBytes is the size above which a file counts as binary.
+	MaxTextBytes = 32 << 20
+	// ProbeBytes is the length of the prefix in which Git looks for a NUL.
+	ProbeBytes = 8000
+)
+
+// Side is one version of a path. Git's format has no directories, so one counts as absent.
+type Side struct {
+	manifest.Entry
+	// Content is that of a file, unless its change is binary.
+	Content []byte
+}
+
+// Change is the two versions of one path.
+type Change struct {
+	Before, After Side
+	IsBinary      bool
+}
+
+// IsBinary classifies a file by its size and its content, of which it needs only the first ProbeBytes.
+func IsBinary(size int64, content []byte) bool {
+	return size > MaxTextBytes || bytes.IndexByte(content[:min(len(content), ProbeBytes)], 0) >= 0
+}
+
+// IsInGitDirectory reports whether git apply would refuse a whole patch that names path.
+func IsInGitDirectory(path string) bool {
+	return strings.Contains("/"+strings.ToLower(path)+"/", "/.git/")
+}
+
+// getMode returns Git's mode, or 0 if the format has no such entry.
+func (s Side) getMode() int {
+	switch {
+	case s.Kind == manifest.Symlink:
+		return 0o120000
+	case s.Kind != manifest.File:
+		return 0
+	case s.Mode&0o100 != 0:
+		return 0o100755
+	}
+	return 0o100644
+}
+
+func (s Side) getBlob() []byte {
+	if s.Kind == manifest.Symlink {
+		return []byte(s.Target)
+	}
+	return s.Content
+}
+
+func (s Side) computeObjectID() []byte {
+	if s.getMode() == 0 {
+		return make([]byte, sha1.Size)
+	}
+	hash := sha1.New()
+	fmt.Fprintf(hash, "blob %d\x00", len(s.getBlob()))
+	hash.Write(s.getBlob())
+	return hash.Sum(nil)
+}
+
+// NeedsContent reports whether Append needs the content of the files, and not only their entries.
+func (c Change) NeedsContent() bool {
+	return c.Before.Kind != c.After.Kind || !slices.Equal(c.Before.Chunks, c.After.Chunks) || c.Before.Target != c.After.Target
+}
+
+// Append appends the patch of the change to output, which is nothing if Git would see none.
+func (c Change) Append(output []byte) []byte {
+	beforeMode, afterMode, absent := c.Before.getMode(), c.After.getMode(), Side{Entry: manifest.Entry{Path: c.After.Path}}
+	if beforeMode != 0 && afterMode != 0 && c.Before.Kind != c.After.Kind {
+		output = Change{c.Before, absent, c.IsBinary && c.Before.Kind == manifest.File}.Append(output)
+		return Change{absent, c.After, c.IsBinary && c.After.Kind == manifest.File}.Append(output)
+	}
+	if beforeMode == afterMode && (beforeMode == 0 || !c.NeedsContent()) {
+		return output
+	}
+	beforeName, afterName, modeSuffix := QuotePath("a/"+c.After.Path), QuotePath("b/"+c.After.Path), ""
+	output = fmt.Appendf(output, "diff --git %s %s\n", beforeName, afterName)
+	switch {
+	case beforeMode == 0:
+		output, beforeName = fmt.Appendf(output, "new file mode %o\n", afterMode), "/dev/null"
+	case afterMode == 0:
+		output, afterName = fmt.Appendf(output, "deleted file mode %o\n", beforeMode), "/dev/null"
+	case beforeMode != afterMode:
+		output = fmt.Appendf(output, "old mode %o\nnew mode %o\n", beforeMode, afterMode)
+	default:
+		modeSuffix = fmt.Sprintf(" %o", afterMode)
+	}
+	if !c.NeedsContent() {
+		return output
+	} else if c.IsBinary {
+		// Git needs an index line to find the end of the header. The object IDs are unknown without the whole content.
+		return fmt.Appendf(output, "index 0000000..0000000%s\nBinary files %s and %s differ\n", modeSuffix, beforeName, afterName)
+	}
+	output = fmt.Appendf(output, "index %x..%x%s\n", c.Before.computeObjectID(), c.After.computeObjectID(), modeSuffix)
+	_, hunks, hasHunks := bytes.Cut(diff.Diff("a", c.Before.getBlob(), "b", c.After.getBlob()), []byte("+++ b\n"))
+	if !hasHunks {
+		return output
+	}
+	return append(fmt.Appendf(output, "--- %s\n+++ %s\n", terminateName(beforeName), terminateName(afterName)), hunks...)
+}
+
+// terminateName adds the tab that ends a name with spaces.
+func terminateName(name string) string {
+	if strings.Contains(name, " ") {
+		return name + "\t"
+	}
+	return name
+}
+
+// QuotePath quotes path as Git does with core.quotePath.
+func QuotePath(path string) string {
+	const special, escapes = "\a\b\t\n\v\f\r\"\\", `abtnvfr"\`
+	var quoted []byte
+	for _, character := range []byte(path) {
+		if index := strings.IndexByte(special, character); index >= 0 {
+			quoted = append(quoted, '\\', escapes[index])
+		} else if character < ' ' || character > '~' {
+			quoted = fmt.Appendf(quoted, `\%03o`, character)
+		} else {
+			quoted = append(quoted, character)
+		}
+	}
+	if len(quoted) == len(path) {
+		return path
+	}
+	return `"` + string(quoted) + `"`
+}

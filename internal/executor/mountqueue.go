@@ -1,0 +1,62 @@
+package executor
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// mountQueue bounds the mounts that are being created, and makes the others wait before they pin a generation.
+//
+// A mount that waits after pinning starts its run on an outdated generation. Its commit is then likely to conflict,
+// and the reruns keep an overloaded executor overloaded. The invariants:
+//
+//   - At most one unpinned mount waits for a slot, so pinned mounts do not queue behind the others.
+//   - No slot is held during a download, and none during a call to storage unless the mount had to wait.
+type mountQueue struct {
+	slotCount        int64
+	slots, admission *semaphore.Weighted
+}
+
+func newMountQueue(slotCount int64) *mountQueue {
+	return &mountQueue{slotCount: slotCount, slots: semaphore.NewWeighted(slotCount), admission: semaphore.NewWeighted(1)}
+}
+
+// admit waits until a slot is free. The caller pins its generation, and then calls finishPinning.
+func (q *mountQueue) admit(ctx context.Context) (finishPinning func(), _ error) {
+	if err := ctx.Err(); err != nil {
+		return nil, newEndedError(err)
+	}
+	isQueued := !q.admission.TryAcquire(1)
+	if isQueued && q.admission.Acquire(ctx, 1) != nil {
+		return nil, q.newBusyError()
+	}
+	defer q.admission.Release(1)
+	if !isQueued && q.slots.TryAcquire(1) {
+		q.release()
+		return func() {}, nil
+	}
+	return q.release, q.acquire(ctx) // Holding the slot keeps it from admitting every waiting mount at once.
+}
+
+func (q *mountQueue) acquire(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return newEndedError(err)
+	} else if q.slots.Acquire(ctx, 1) != nil {
+		return q.newBusyError()
+	}
+	return nil
+}
+
+func (q *mountQueue) release() { q.slots.Release(1) }
+
+// newEndedError is for a call that ended before it had to wait for a slot.
+func newEndedError(cause error) error {
+	return apierror.New(apierror.Unavailable, "the call ended before the mount was created: %w", cause)
+}
+
+func (q *mountQueue) newBusyError() error {
+	return apierror.New(apierror.Busy, "the call ended while the executor was creating its limit of %d mounts", q.slotCount)
+}

@@ -1,0 +1,50 @@
+package pathrules
+
+import (
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/pathglob"
+)
+
+// glob is the glob of a rule.
+type glob struct {
+	*pathglob.Glob
+	// isAnchored says that it matches whole paths, and not names.
+	isAnchored bool
+}
+
+func compileGlob(text string) (glob, error) {
+	pattern := strings.TrimSuffix(strings.TrimSuffix(text, "/**"), "/")
+	compiled, err := pathglob.Compile(strings.TrimPrefix(strings.TrimPrefix(pattern, "./"), "/"))
+	if err != nil {
+		return glob{}, apierror.New(apierror.InvalidArgument, "%.100q is not a valid glob of 1 to %d bytes", text, pathglob.MaxPatternBytes)
+	}
+	return glob{compiled, strings.Contains(strings.TrimSuffix(text, "/"), "/")}, nil
+}
+
+// matches reports whether the glob matches target itself.
+func (g glob) matches(target string) bool {
+	if !g.isAnchored {
+		target = target[strings.LastIndexByte(target, '/')+1:]
+	}
+	return g.Match(target)
+}
+
+// findMatch returns the shortest prefix of target, in whole names, that a glob matches.
+func findMatch(globs []glob, target string) (prefix string, matched *glob) {
+	if len(globs) == 0 {
+		return "", nil
+	}
+	start := 0
+	for name := range strings.SplitSeq(target, "/") {
+		prefix = target[:start+len(name)]
+		start += len(name) + 1
+		for index, candidate := range globs {
+			if candidate.matches(prefix) {
+				return prefix, &globs[index]
+			}
+		}
+	}
+	return "", nil
+}

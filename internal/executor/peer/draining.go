@@ -1,0 +1,31 @@
+package peer
+
+import (
+	"context"
+	"time"
+)
+
+// SetDraining makes Locate, on every executor, leave this one out or list it again. It still serves its peers.
+// It returns once the reachable trackers know, or ctx ends.
+func (n *Network) SetDraining(ctx context.Context, isDraining bool) {
+	n.isDraining.Store(isDraining)
+	for !n.isDrainingAnnounced() {
+		n.requestAnnounce()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(minAnnounceInterval):
+		}
+	}
+}
+
+func (n *Network) isDrainingAnnounced() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, member := range n.config.Cluster.GetMembership().GetMembers() {
+		if n.getTracker(member).isDraining != n.isDraining.Load() && !n.health.IsSuspect(member) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,114 @@
+package executor
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+)
+
+const (
+	preparationTick = 100 * time.Millisecond
+	// minPreparationInterval is also how long a mount must be without a call first, so that short runs cause no background work.
+	minPreparationInterval = 400 * time.Millisecond
+	// preparationIntervalPerMount keeps an executor with many mounts to 100 scans a second.
+	preparationIntervalPerMount = 10 * time.Millisecond
+	// The interval after a scan is at least this multiple of its duration, if it found a change, and if it found none.
+	changedIntervalFactor, unchangedIntervalFactor = 2, 50
+	// failureInterval is the interval after a failure.
+	failureInterval = 2 * time.Second
+)
+
+// preparation is a mount's share of prepareCommits. It runs under the mount's lock, and any call that waits for the lock cancels it.
+type preparation struct {
+	waiterCount atomic.Int32
+	cancel      atomic.Pointer[context.CancelFunc]
+	// callCount counts the calls that acquired the mount. Only prepareCommits uses the remaining fields.
+	callCount     atomic.Int64
+	seenCallCount int64
+	dueTime       time.Time
+}
+
+// interrupt cancels the running preparation, and keeps another from starting until resume is called.
+func (p *preparation) interrupt() (resume func()) {
+	p.callCount.Add(1)
+	p.waiterCount.Add(1)
+	if cancel := p.cancel.Load(); cancel != nil {
+		(*cancel)()
+	}
+	return func() { p.waiterCount.Add(-1) }
+}
+
+// scannedMount is a mount that holds only the run's changes, so that scanning it costs what the run has written.
+type scannedMount interface{ GetScanner() *snapshot.Scanner }
+
+// prepareCommits does the work of future commits while the runs are working, for one mount at a time, until ctx ends.
+// It changes neither a mount nor the replicated state, so a commit is correct whatever became of it.
+func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
+	if !snapshot.CanUseFanotify() {
+		return // Detecting open files by leases could fail a run's open.
+	}
+	ticker := time.NewTicker(preparationTick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		mounts := s.mounts.list()
+		minInterval := max(minPreparationInterval, time.Duration(len(mounts))*preparationIntervalPerMount)
+		for _, m := range mounts {
+			p := &m.preparation
+			if callCount := p.callCount.Load(); p.dueTime.IsZero() || callCount != p.seenCallCount {
+				p.seenCallCount, p.dueTime = callCount, time.Now().Add(minInterval)
+			} else if time.Now().After(p.dueTime) {
+				interval, err := m.prepareCommit(ctx, uploadsEarly)
+				if err != nil {
+					slog.Debug("cannot prepare a commit", "directory", m.directory, "error", err)
+					interval = failureInterval
+				}
+				p.dueTime = time.Now().Add(max(minInterval, interval))
+			}
+		}
+	}
+}
+
+// prepareCommit hashes, uploads and watches the mount's finished files, unless a call uses the mount. It returns the least time until the next call.
+func (m *mount) prepareCommit(ctx context.Context, uploadsEarly bool) (interval time.Duration, _ error) {
+	select {
+	case m.lock <- struct{}{}:
+		defer func() { <-m.lock }()
+	default:
+		return 0, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.preparation.cancel.Store(&cancel)
+	if m.preparation.waiterCount.Load() > 0 || m.isRemoved || m.instance == nil || m.record.GetReadOnly() || m.commitState.HasPending() {
+		return 0, nil
+	}
+	scanned, ok := m.snapshot.(scannedMount)
+	if !ok || scanned.GetScanner() == nil {
+		return 0, nil
+	}
+	startTime, scanner := time.Now(), scanned.GetScanner()
+	capture, isChanged, err := m.commitState.Prescan(ctx, scanner)
+	if err != nil {
+		return 0, err
+	}
+	defer capture.Close()
+	if interval = changedIntervalFactor * time.Since(startTime); !isChanged {
+		interval = unchangedIntervalFactor * time.Since(startTime)
+	}
+	if uploadsEarly {
+		if err := m.commitState.UploadEarly(ctx, capture); err != nil {
+			return 0, err
+		}
+	}
+	startTime = time.Now()
+	err = scanner.Watch(ctx) // It comes last, because reading a file ends its watch.
+	return interval + changedIntervalFactor*time.Since(startTime), err
+}

@@ -1,0 +1,71 @@
+package executor
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func (s *service) LookupCommit(ctx context.Context, request *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
+	result, err := s.writer.LookupCommit(ctx, request)
+	info := result.GetGeneration()
+	return &pb.LookupCommitResponse{
+		Generation: info.GetGeneration(), BaseGeneration: info.GetBaseGeneration(), IsUnchanged: result.GetOmissions().GetIsComplete(),
+	}, err
+}
+
+// A mountKey is the scope of a mount's request key on one executor.
+type mountKey struct{ workspace, requestKey string }
+
+// lockMountKey makes the calls of Mount that have the request's key run one at a time, whatever their directories.
+func (s *service) lockMountKey(ctx context.Context, request *pb.MountRequest) (unlock func(), err error) {
+	key, done := mountKey{request.GetWorkspace(), request.GetRequestKey()}, make(chan struct{})
+	for {
+		other, isLocked := s.mounts.keyLocks.LoadOrStore(key, done)
+		if !isLocked {
+			return func() { s.mounts.keyLocks.Delete(key); close(done) }, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, apierror.New(apierror.OutcomeUnknown, "an earlier mount with request ID %q is still in progress", request.GetRequestKey())
+		}
+	}
+}
+
+// resolveMountRequest returns request with the directory and the owner of its record, so that two spellings of one request are equal.
+func resolveMountRequest(request *pb.MountRequest, record *pb.LocalMount) *pb.MountRequest {
+	resolved := proto.CloneOf(request)
+	resolved.Directory, resolved.Owner = record.GetDirectory(), record.GetOwner()
+	return resolved
+}
+
+// replayMount returns the mount that an earlier request with the same key made, while it exists. request is resolved.
+func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
+	for _, m := range s.mounts.list() {
+		status := m.status.Load()
+		if status == nil {
+			continue
+		}
+		record := status.record
+		if record.GetRequestKey() != request.GetRequestKey() || record.GetWorkspace().GetName() != request.GetWorkspace() || !mayUse(ctx, record) {
+			continue
+		}
+		first := record.GetRequest()
+		if first == nil { // Older builds stored no request, and their records do not say which generation and laziness it had.
+			first = resolveMountRequest(request, record)
+			first.ReadOnly, first.Labels = record.GetReadOnly(), record.GetLabels()
+		}
+		if !proto.Equal(first, request) {
+			return nil, apierror.New(apierror.InvalidArgument, "request ID %q was used for the mount at %q, and this request has another directory or other options",
+				request.GetRequestKey(), record.GetDirectory())
+		}
+		info := s.describeMount(status)
+		info.Replayed = true
+		return info, nil
+	}
+	return nil, nil
+}

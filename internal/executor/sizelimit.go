@@ -1,0 +1,56 @@
+package executor
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// NoSizeLimit is the Config.MountSizeLimit with which only the mounts that ask for a limit have one.
+const NoSizeLimit = -1
+
+// defaultSizeLimitDivisor gives a mount a quarter of the data directory's file system.
+const defaultSizeLimitDivisor = 4
+
+// sizeLimits decides the size limit of each new mount. A limit that somebody asked for is enforced or refused.
+type sizeLimits struct {
+	// defaultBytes is 0 if mounts have no limit by default.
+	defaultBytes int64
+	// unsupportedErr is why this executor can enforce no limit, or nil.
+	unsupportedErr error
+}
+
+// prepareSizeLimits takes Config.MountSizeLimit.
+func (s *service) prepareSizeLimits(configured int64) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(s.dataDirectory, &status); err != nil {
+		return &os.PathError{Op: "statfs", Path: s.dataDirectory, Err: err}
+	}
+	defaultBytes := max(cmp.Or(configured, int64(status.Blocks)*status.Bsize/defaultSizeLimitDivisor), 0)
+	s.fetcher.SetAllocationGuard(s.backend.GuardAllocation)
+	switch err := s.backend.PrepareSizeLimits(defaultBytes); {
+	case err == nil:
+		s.sizeLimits.defaultBytes = defaultBytes
+	case configured > 0:
+		return apierror.New(apierror.InvalidArgument, "cannot enforce --mount-size-limit %d: %w", configured, err)
+	default:
+		if s.sizeLimits.unsupportedErr = err; configured == 0 {
+			slog.Warn("mounts have no size limit, so one run can fill the disk", "reason", err)
+		}
+	}
+	return nil
+}
+
+// resolve returns the limit of a mount whose request has the limit requested, or 0 for none.
+func (l sizeLimits) resolve(requested int64) (int64, error) {
+	if requested < 0 {
+		return 0, apierror.New(apierror.InvalidArgument, "the size limit is %d, and must be positive", requested)
+	} else if requested > 0 && l.unsupportedErr != nil {
+		return 0, apierror.New(apierror.InvalidArgument, "this executor cannot enforce a size limit of %d bytes: %s", requested, l.unsupportedErr.Error())
+	}
+	return cmp.Or(requested, l.defaultBytes), nil
+}

@@ -1,0 +1,92 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/format/manifest"
+)
+
+// A DirectoryID identifies a directory of one mount. It survives renames and restarts, and
+// a directory that is deleted and created again gets another. It is stored, so its derivation must not change.
+type DirectoryID uint64
+
+func hashDirectoryID(data []byte) DirectoryID {
+	hash := fnv.New64a()
+	hash.Write(data)
+	return DirectoryID(hash.Sum64())
+}
+
+// GetBaseDirectoryID returns the ID of the directory that the mount's base has at path.
+func GetBaseDirectoryID(path string) DirectoryID { return hashDirectoryID([]byte(path)) }
+
+func (i Identity) getDirectoryID() DirectoryID {
+	// No path starts with NUL.
+	return hashDirectoryID(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{0}, i.Inode), uint64(i.BirthNanos)))
+}
+
+// BaseDirectories maps the ID that each directory of a new copy has by its inode to its ID in the base.
+type BaseDirectories map[DirectoryID]DirectoryID
+
+// ListBaseDirectories describes the copy of tree that Populate has just written, with its regular files if includesFiles is set.
+func (s *Scanner) ListBaseDirectories(tree manifest.Tree, includesFiles bool) BaseDirectories {
+	directories := BaseDirectories{}
+	for entry := range tree.All() {
+		if entry.Kind != manifest.Directory && (entry.Kind != manifest.File || !includesFiles) {
+			continue
+		}
+		// A directory that denies access has no entry, and so counts as created by the run.
+		if identity, err := s.getIdentity(s.Root, entry.Path); err == nil {
+			directories[identity.getDirectoryID()] = GetBaseDirectoryID(entry.Path)
+		}
+	}
+	return directories
+}
+
+func (s *Scanner) getIdentity(root int, path string) (Identity, error) {
+	descriptor, err := openAt(root, path, unix.O_PATH|unix.O_NOFOLLOW, s.resolveFlags)
+	if err != nil {
+		return Identity{}, err
+	}
+	defer unix.Close(descriptor)
+	return GetIdentity(descriptor, "")
+}
+
+// findView remembers its results, because a commit asks for every ancestor of a changed path.
+func (c *Capture) findView(r *resolver, path string) directoryView {
+	if known, found := c.views.Load(path); found {
+		return known.(directoryView)
+	}
+	parent, separator := directoryView{c.root, origin{Kind: manifest.Directory}}, strings.LastIndexByte(path, '/')
+	if separator >= 0 {
+		parent = c.findView(r, path[:separator])
+	}
+	view := r.findChildView(parent, path[separator+1:])
+	c.views.Store(path, view)
+	return view
+}
+
+// GetDirectoryID returns the ID of a directory of Tree.
+func (c *Capture) GetDirectoryID(path string) DirectoryID {
+	s := c.scanner
+	if s.IsUpper {
+		if view := c.findView(&resolver{base: s.baseTree}, path); view.isMerged() {
+			return GetBaseDirectoryID(view.lower.Path)
+		}
+	} else if c.BaseDirectories == nil {
+		return GetBaseDirectoryID(path) // A copy that an earlier release made.
+	}
+	captured := c.root.findDescendant(path).version
+	identity, err := s.getIdentity(int(c.directory.Fd()), path)
+	// The directory may have been replaced since the capture. Its own birth time is then unknown.
+	if err != nil || identity.Inode != captured.inode || captured.changedNanos != 0 && identity.BirthNanos > captured.changedNanos {
+		identity = Identity{Inode: captured.inode}
+	}
+	if baseID, ok := c.BaseDirectories[identity.getDirectoryID()]; ok {
+		return baseID
+	}
+	return identity.getDirectoryID()
+}

@@ -1,0 +1,22 @@
+package snapshot
+
+import (
+	"context"
+	"sync"
+)
+
+// ScanMetadata returns what the captured directory holds now, with the paths that CaptureOptions.Exclude left out.
+// It reads no file, so the chunk hashes of the result mean nothing, and it is not atomic. The result needs no Close, and is valid until c's.
+func (c *Capture) ScanMetadata(ctx context.Context) (scan *Capture, err error) {
+	s := c.scanner
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	scan = &Capture{BaseDirectories: c.BaseDirectories, scanner: s, directory: c.directory, views: new(sync.Map)}
+	err = runWorkers(ctx, s.caller, func(w *workers) (err error) {
+		if scan.root, _, err = s.walk(w, CaptureOptions{SinglePass: true}, nil, -1); err == nil {
+			scan.Tree, err = (&resolver{workers: w, base: s.baseTree, previousTree: s.previousTree}).resolveRoot(scan.root, s.previousRoot)
+		}
+		return err
+	})
+	return scan, err
+}

@@ -1,0 +1,86 @@
+package snapshot
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// listVanishing returns the entries of tree that the staged steps remove or replace.
+func (u *Updater) listVanishing(tree manifest.Tree) (entries []manifest.Entry) {
+	for _, step := range u.journal.GetSteps() {
+		if step.GetStagedName() != "" || step.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_ABSENT {
+			entries = append(entries, listSubtree(tree, tree.Get(string(step.GetEntry().GetPath())))...)
+		}
+	}
+	return entries
+}
+
+// CheckDirectoriesUnused returns busy if any process of the machine uses a directory of tree that would vanish.
+// That is too slow for a frozen run, and covers the processes outside its cgroup, which CheckUnused finds only by their open files.
+func (u *Updater) CheckDirectoriesUnused(tree manifest.Tree) error {
+	var files usage.FileSet
+	for _, entry := range u.listVanishing(tree) {
+		if entry.Kind == manifest.Directory {
+			if err := u.addFile(&files, entry); err != nil {
+				return err
+			}
+		}
+	}
+	return files.CheckAllProcesses()
+}
+
+// CheckUnused returns busy if an entry of tree that would vanish is open, or is mapped by one of the frozen processes or their working directory.
+func (u *Updater) CheckUnused(tree manifest.Tree, processIDs []int) error {
+	var files usage.FileSet
+	vanishing := u.listVanishing(tree)
+	for _, entry := range vanishing {
+		if err := u.addFile(&files, entry); err != nil {
+			return err
+		}
+	}
+	if err := files.CheckProcesses(processIDs); err != nil {
+		return err
+	}
+	for _, entry := range vanishing {
+		if entry.Kind == manifest.File && u.isOpen(entry.Path) {
+			return apierror.New(apierror.Busy, "%q is open in a process outside the run's cgroup, and the rebase must change it", entry.Path)
+		}
+	}
+	return nil
+}
+
+func (u *Updater) addFile(files *usage.FileSet, entry manifest.Entry) error {
+	descriptor, err := openAt(u.site.Published, entry.Path, unix.O_PATH|unix.O_NOFOLLOW, unix.RESOLVE_NO_XDEV)
+	if err == nil {
+		defer unix.Close(descriptor)
+		err = files.Add(descriptor, entry.Path)
+	}
+	switch {
+	case errors.Is(err, unix.EXDEV):
+		return apierror.New(apierror.Busy, "another file system is mounted at %q, and the rebase must change it", entry.Path)
+	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ENOTDIR):
+		return nil // A capture finds that the path has changed.
+	default:
+		return NewPathError("open", entry.Path, err)
+	}
+}
+
+// isOpen asks for a write lease, which the kernel refuses if any other descriptor is open on the file. Without leases it returns false.
+func (u *Updater) isOpen(path string) bool {
+	file, err := openAt(u.site.Published, path, fileFlags, unix.RESOLVE_NO_XDEV)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(file)
+	if _, err = unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_WRLCK); err == nil {
+		_, _ = unix.FcntlInt(uintptr(file), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file also ends the lease.
+	}
+	return errors.Is(err, unix.EAGAIN)
+}

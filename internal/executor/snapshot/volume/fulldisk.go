@@ -1,0 +1,91 @@
+package volume
+
+import (
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Another program can fill the disk faster than the shares shrink, or while this process is down. Three measures keep accepted writes then:
+// on a disk with little room the start of each image is preallocated, an emergency file makes room, and dirty data is written while there is still room for it.
+
+const (
+	// preallocatedDataBytes follow the metadata of an image, and hold all the changes of most runs.
+	preallocatedDataBytes = 4 << 20
+	// Preallocation begins when the headroom is below exclusiveBytes, and takes at most 1/preallocationDivisor of it.
+	preallocationDivisor = 4
+	emergencyBytes       = 16 << 20
+)
+
+func (c capacity) getPreallocatedBytes() int64 { return c.getMetadataBytes() + preallocatedDataBytes }
+
+// preallocate allocates the start of an image, and again after a discard has made holes in it. The caller holds limitMutex.
+func (p *Pool) preallocate(v *Volume) {
+	byteCount := v.capacity.getPreallocatedBytes()
+	mayBegin := p.headroomBytes < exclusiveBytes && p.preallocatedBytes+byteCount <= p.headroomBytes/preallocationDivisor
+	if v.isPreallocated && v.getAllocatedDataBytes() >= preallocatedDataBytes || !v.isPreallocated && !mayBegin {
+		return
+	}
+	if unix.Fallocate(int(v.image.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, byteCount) == nil && !v.isPreallocated {
+		v.isPreallocated = true
+		p.preallocatedBytes += byteCount
+	}
+}
+
+func (p *Pool) forget(v *Volume) {
+	p.limitMutex.Lock()
+	defer p.limitMutex.Unlock()
+	delete(p.active, v)
+	if v.isPreallocated {
+		p.preallocatedBytes -= v.capacity.getPreallocatedBytes()
+	}
+}
+
+// getAllocatedDataBytes returns a lower bound of what the image occupies in the data directory beyond its first metadata.
+func (v *Volume) getAllocatedDataBytes() int64 {
+	var stat unix.Stat_t
+	_ = unix.Fstat(int(v.image.Fd()), &stat) // 0 is a lower bound too.
+	return max(stat.Blocks*512-v.capacity.getMetadataBytes(), 0)
+}
+
+// updateEmergencyFile allocates the file while there is room, and deletes it when the volumes need its space. It returns the bytes that it freed.
+func (p *Pool) updateEmergencyFile(freeBytes, unwrittenBytes int64) int64 {
+	path := filepath.Join(p.directory, "emergency")
+	if p.hasEmergencyFile && freeBytes < unwrittenBytes+emergencyBytes/4 {
+		p.hasEmergencyFile = false
+		if os.Remove(path) == nil {
+			return emergencyBytes
+		}
+	} else if !p.hasEmergencyFile && len(p.active) > 0 && p.headroomBytes > 8*emergencyBytes {
+		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+			p.hasEmergencyFile = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, emergencyBytes) == nil
+			file.Close()
+		}
+	}
+	return 0
+}
+
+// startFlush writes the volume's dirty data in the background. The caller holds limitMutex, and the volume is active.
+func (v *Volume) startFlush(usedBytes int64) {
+	if v.isFlushing.Load() || v.flushedBytes == usedBytes {
+		return
+	}
+	descriptor, err := unix.FcntlInt(uintptr(v.runs), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	finish := func() error {
+		v.isFlushing.Store(false)
+		return unix.Close(descriptor)
+	}
+	v.isFlushing.Store(true)
+	if v.pool.flushes.TryGo(func() error {
+		_ = unix.Syncfs(descriptor) // CheckIntegrity reports a failure.
+		return finish()
+	}) {
+		v.flushedBytes = usedBytes
+	} else {
+		_ = finish()
+	}
+}

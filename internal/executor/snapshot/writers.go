@@ -1,0 +1,109 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// writerDetector tells whether a file is open for writing, with no effect on the file's users.
+//
+// fanotify silently declines to add an ignore mask to an inode that is open for writing, so the removal of that
+// mask then fails. The manual does not promise this, so a detector exists only after it has passed a test.
+type writerDetector struct {
+	group int
+	// mutexes keeps two checks of one inode from sharing a mark.
+	mutexes [64]sync.Mutex
+}
+
+// getWriterDetector returns nil if this process cannot use fanotify so.
+var getWriterDetector = sync.OnceValue(func() *writerDetector {
+	detector, err := openWriterDetector()
+	if err != nil {
+		slog.Debug("using leases to detect open files", "reason", err)
+	}
+	return detector
+})
+
+func openWriterDetector() (*writerDetector, error) {
+	group, err := unix.FanotifyInit(unix.FAN_CLOEXEC, unix.O_RDONLY)
+	if errors.Is(err, unix.EPERM) {
+		group, err = unix.FanotifyInit(unix.FAN_CLOEXEC|unix.FAN_REPORT_FID, unix.O_RDONLY) // This form needs no privilege.
+	}
+	if err != nil {
+		return nil, os.NewSyscallError("fanotify_init", err)
+	}
+	detector := &writerDetector{group: group}
+	if err := detector.runSelfTest(); err != nil {
+		unix.Close(group)
+		return nil, err
+	}
+	return detector, nil
+}
+
+func (d *writerDetector) runSelfTest() error {
+	syscall.ForkLock.RLock() // A starting child process would keep the closed descriptor open.
+	defer syscall.ForkLock.RUnlock()
+	memory, err := unix.MemfdCreate("snapws-probe", unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	reader, err := unix.Open(GetDescriptorPath(memory), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	unix.Close(memory)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	defer unix.Close(reader)
+	wasOpen, firstErr := d.checkFile(reader, 0)
+	writer, err := unix.Open(GetDescriptorPath(reader), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open", err)
+	}
+	defer unix.Close(writer)
+	isOpen, err := d.checkFile(reader, 0)
+	if err = errors.Join(firstErr, err); err == nil && (wasOpen || !isOpen) {
+		return errors.New("fanotify's ignore masks do not tell whether a file is open for writing")
+	}
+	return err
+}
+
+func (d *writerDetector) checkFile(descriptor int, inode uint64) (isOpen bool, err error) {
+	mutex := &d.mutexes[inode%uint64(len(d.mutexes))]
+	mutex.Lock()
+	defer mutex.Unlock()
+	if err = unix.FanotifyMark(d.group, unix.FAN_MARK_ADD|unix.FAN_MARK_IGNORED_MASK, unix.FAN_OPEN, descriptor, ""); err == nil {
+		if err = unix.FanotifyMark(d.group, unix.FAN_MARK_REMOVE|unix.FAN_MARK_IGNORED_MASK, unix.FAN_OPEN, descriptor, ""); errors.Is(err, unix.ENOENT) {
+			return true, nil
+		}
+	}
+	return false, os.NewSyscallError("fanotify_mark", err)
+}
+
+// CheckOpenForWriting reports whether any process has the file open or mapped for writing, or why that is unknown.
+func CheckOpenForWriting(descriptor int, inode uint64) (isOpen bool, err error) {
+	if detector := getWriterDetector(); detector != nil {
+		if isOpen, err := detector.checkFile(descriptor, inode); err == nil {
+			return isOpen, nil
+		}
+	}
+	// A lease is the second choice: while it is held, a non-blocking open for writing fails with EAGAIN.
+	switch _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK); {
+	case err == nil:
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK) // Closing the file also ends the lease.
+		return false, nil
+	case errors.Is(err, unix.EAGAIN):
+		return true, nil
+	case errors.Is(err, unix.EACCES):
+		return false, errors.New("it belongs to another user, and the executor lacks both CAP_LEASE and fanotify")
+	default:
+		return false, fmt.Errorf("its file system allows neither fanotify marks nor leases (see the sysctl fs.leases-enable): %w", err)
+	}
+}
+
+// CanUseFanotify reports whether this process detects open files without leases.
+func CanUseFanotify() bool { return getWriterDetector() != nil }

@@ -1,0 +1,77 @@
+package executor
+
+import (
+	"context"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/writeback"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// newSourceCapture returns the function that captures the directory that the caller sees at a path.
+func (s *service) newSourceCapture(path []byte) (writeback.CaptureFunc, error) {
+	directory, err := cleanDirectory(path)
+	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+		return snapshot.CaptureDirectory(ctx, directory, getCaller(ctx))
+	}), err
+}
+
+func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error) {
+	captureSource, err := s.newSourceCapture(request.GetSourceDirectory())
+	if err != nil {
+		return nil, err
+	}
+	saved, generation, err := s.readGeneration(ctx, request.GetWorkspace(), 0)
+	if err != nil {
+		return nil, err
+	}
+	capture, err := captureSource(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer capture.Close()
+	captured := capture.Tree
+	source, _, err := writeback.RemoveLockFiles(ctx, capture)
+	if err != nil {
+		return nil, err
+	}
+	differentPath := findDifferentPath(saved, source, captured)
+	if differentPath == "" {
+		return &pb.CompareSourceResponse{Generation: uint64(generation)}, nil
+	}
+	if generation > 1 {
+		// Runs may have committed since the directory was imported.
+		first, _, err := s.readGeneration(ctx, request.GetWorkspace(), 1)
+		if err != nil && !apierror.HasCode(err, apierror.NotFound) {
+			return nil, err
+		}
+		if err == nil && findDifferentPath(first, source, captured) == "" {
+			return &pb.CompareSourceResponse{Generation: 1}, nil
+		}
+	}
+	return &pb.CompareSourceResponse{DifferentPath: []byte(differentPath)}, nil
+}
+
+// readGeneration returns the manifest of a generation, or of the newest one for 0.
+func (s *service) readGeneration(ctx context.Context, workspace string, generation uint64) (manifest.Tree, manifest.Generation, error) {
+	p, err := s.openPin(ctx, &pb.OpenMount{Workspace: workspace, Generation: generation})
+	if err != nil {
+		return manifest.Tree{}, 0, err
+	}
+	defer s.session.CloseMount(p.mountID)
+	tree, err := s.fetcher.ReadTree(ctx, p.request)
+	return tree, p.request.Generation, err
+}
+
+// findDifferentPath returns the first path that differs in more than its modification time, or "".
+// captured has Git's indexes as Git wrote them, which is how the first release saved them.
+func findDifferentPath(saved, source, captured manifest.Tree) string {
+	for before, after := range manifest.Diff(saved, source) {
+		if !before.HasSameContent(after) && (!after.Exists() || !before.HasSameContent(captured.Get(after.Path))) {
+			return after.Path
+		}
+	}
+	return ""
+}

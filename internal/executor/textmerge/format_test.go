@@ -1,0 +1,38 @@
+package textmerge
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMergeKeepsTheFormat(t *testing.T) {
+	for _, test := range []struct{ path, base, ours, theirs, expectedError string }{
+		{"key.json", "{\n\"a\":1,\n\"b\":1\n}", "{\n\"k\":1,\n\"a\":1,\n\"b\":1\n}", "{\n\"a\":1,\n\"\\u006b\":2,\n\"b\":1\n}", "duplicated key"},
+		{"comma.JSON", "\ufeff[\n]\n", "\ufeff[\n1\n]\n", "\ufeff[\n2\n]\n", "not be valid JSON"},
+		{"key.yml", "x: 1\n---\na:\n  b: 1\n", "x: 1\n---\na:\n  k: 1\n  b: 1\n", "x: 1\n---\na:\n  b: 1\n  k: 2\n", "duplicated key"},
+		{"anchor.yaml", "a: &x 1\nb: 1\n", "a: 1\nb: 1\n", "a: &x 1\nb: 1\nc: *x\n", "not be valid YAML"},
+		{"key.toml", "a=1\n", "k=1\na=1\n", "a=1\nk=2\n", "not be valid TOML"},
+		{"header.csv", "", "id\n1\n", "name\nx\n", "header"},
+		{"header.tsv", "1\n", "id\n1\n", "id\n1\n", "header"},
+		{"column.csv", "a\n\n", "a,b\n\n", "a\n\n1\n", "numbers of fields"},
+		{"semicolon.csv", "a;b\n", "a;b\n1,5;2\n", "a;b\n2,5;3\n", ""},
+		{"comments.json", "// a\n[\n]\n", "// a\n[\n1,\n]\n", "// a\n[\n2,\n]\n", ""},
+		{"deep.toml", "a=1\n", "k=" + strings.Repeat("[", maxParsedBytes-10) + "\na=1\n", "a=1\nz=2\n", ""},
+		{"deep.yaml", "a: 1\n", "k: " + strings.Repeat("[", maxParsedBytes-10) + "\na: 1\n", "a: 1\nz: 2\n", ""},
+	} {
+		_, err := Merge(test.path, []byte(test.base), []byte(test.ours), []byte(test.theirs), true)
+		if test.expectedError == "" {
+			require.NoError(t, err, test.path)
+		} else {
+			require.ErrorContains(t, err, test.expectedError, test.path)
+		}
+	}
+}
+
+func TestRowIsNotMergedIntoReorderedColumns(t *testing.T) {
+	base, appended := []byte("a,b\n1,2\n3,3\n"), []byte("a,b\n1,2\n3,3\n4,5\n")
+	require.ErrorContains(t, checkFormat("t.csv", base, []byte("b,a\n2,1\n3,3\n"), appended, []byte("b,a\n2,1\n3,3\n4,5\n")), "moved a column")
+	require.NoError(t, checkFormat("t.csv", base, []byte("a,c\n1,2\n3,3\n"), appended, []byte("a,c\n1,2\n3,3\n4,5\n")), "a renamed column keeps its index")
+}

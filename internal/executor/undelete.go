@@ -1,0 +1,45 @@
+package executor
+
+import (
+	"context"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func (s *service) Undelete(ctx context.Context, request *pb.UndeleteRequest) (*pb.WorkspaceInfo, error) {
+	undeletion := &pb.UndeleteWorkspace{Workspace: request.GetWorkspace(), WorkspaceId: request.GetWorkspaceId(), NewName: request.GetNewName()}
+	if len(undeletion.GetWorkspaceId()) > 0 || undeletion.GetNewName() != "" {
+		if err := s.storage.RequireVersion(ctx, format.StateVersion2, "undelete by ID or under another name"); err != nil {
+			return nil, err
+		}
+	}
+	command := &pb.Command{Operation: &pb.Command_UndeleteWorkspace{UndeleteWorkspace: undeletion}}
+	result, err := s.storage.Submit(ctx, command)
+	// Storage finds by name only the workspace that was deleted last, and that one may have been recovered under another name.
+	if apierror.HasCode(err, apierror.NotFound) && len(undeletion.GetWorkspaceId()) == 0 && s.storage.IsActive(format.StateVersion2) {
+		if newest, listErr := s.findLastDeleted(ctx, request.GetWorkspace()); listErr != nil {
+			return nil, listErr
+		} else if newest != nil {
+			undeletion.WorkspaceId = newest.GetId()
+			result, err = s.storage.Submit(ctx, command)
+		}
+	}
+	return result.GetWorkspace(), err
+}
+
+// findLastDeleted returns nil if no workspace of that name can be recovered.
+func (s *service) findLastDeleted(ctx context.Context, name string) (newest *pb.WorkspaceInfo, _ error) {
+	for request := (&pb.ListWorkspacesRequest{Deleted: true}); ; {
+		page, err := s.ListWorkspaces(ctx, request)
+		for _, info := range page.GetWorkspaces() {
+			if request.AfterId = info.GetId(); info.GetName() == name && (newest == nil || info.GetDeletedNs() > newest.GetDeletedNs()) {
+				newest = info
+			}
+		}
+		if !page.GetMore() {
+			return newest, err
+		}
+	}
+}

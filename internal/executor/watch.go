@@ -1,0 +1,81 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"connectrpc.com/connect"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// errWatchEnded marks the end that the caller chose, which is no failure of the executor.
+var errWatchEnded = errors.New("the watch ended")
+
+// Watch follows the workspace's ID, so it never continues in another workspace of the same name. It outlasts any outage of storage.
+func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *connect.ServerStream[pb.GenerationChanges]) error {
+	path, err := normalizePath(request.GetPath())
+	if err != nil {
+		return err
+	}
+	if err := s.storage.RequireVersion(ctx, format.StateVersion2, "watch"); err != nil {
+		return err
+	}
+	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
+	if err != nil {
+		return err
+	}
+	if err := checkSocketWorkspace(ctx, workspace); err != nil {
+		return err
+	}
+	afterGeneration := workspace.GetGeneration()
+	if request.AfterGeneration != nil {
+		afterGeneration = request.GetAfterGeneration()
+	}
+	for {
+		generations, err := s.storage.PollChanges(ctx, workspace.GetId(), afterGeneration)
+		if ctx.Err() != nil {
+			return apierror.New(apierror.Unavailable, "%w after generation %d of workspace %q: %w", errWatchEnded, afterGeneration, workspace.GetName(), ctx.Err())
+		} else if err != nil && !apierror.From(err).Code.IsRetryable() {
+			return err
+		} else if err != nil {
+			slog.Debug("a watch waits for storage", "workspace", workspace.GetName(), "error", err)
+		}
+		for _, generation := range generations {
+			if selected := selectChanges(generation, path); selected != nil {
+				if err := stream.Send(selected); err != nil {
+					return apierror.New(apierror.Unavailable, "send generation %d: %w", afterGeneration+1, err)
+				}
+			}
+			afterGeneration++
+		}
+	}
+}
+
+// selectChanges returns generation with its changes at or below path, or nil if path is not the root and has none.
+func selectChanges(generation *pb.GenerationChanges, path string) *pb.GenerationChanges {
+	if path == "" {
+		return generation
+	}
+	selected := &pb.GenerationChanges{Info: generation.GetInfo()}
+	for _, change := range generation.GetChanges() {
+		if manifest.IsWithin(string(change.GetPath()), path) {
+			selected.Changes = append(selected.Changes, change)
+		}
+	}
+	if len(selected.Changes) == 0 {
+		return nil
+	}
+	return selected
+}
+
+// normalizePath is normalizePaths for one path.
+func normalizePath(path []byte) (string, error) {
+	paths := [][]byte{path}
+	err := normalizePaths(paths)
+	return string(paths[0]), err
+}

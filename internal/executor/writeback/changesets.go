@@ -1,0 +1,204 @@
+package writeback
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// A checkpoint copies uncommitted changes to any number of mounts, and a merge would apply a copy on top of its committed original.
+//
+// So before the first checkpoint that has a change of a file or link, the path's saved state durably gets a change set ID, which every
+// copy shares. A rebase keeps the ID, and the commit that saves the path reports it to storage and clears it. Storage refuses a
+// verbatim copy as it does any stale change. Every merge first asks storage whether the change set has been committed at its paths.
+//
+// An ID derives from the mount's public ID and a sequence number, whose largest value storage records. So an executor that restarts
+// from an older disk learns which change sets it has forgotten, though not their paths, and counts every change as a member of each.
+
+const (
+	reasonCommittedCopy = "another mount has committed this change from the same checkpoint"
+	// maxChangeSets bounds the change sets of one commit.
+	maxChangeSets = 4096
+)
+
+// listChangeSetIDs returns the distinct change sets of changes.
+func (l *CommitState) listChangeSetIDs(changes changeList) (changeSetIDs [][]byte) {
+	isListed := map[string]bool{"": true}
+	if len(changes) > 0 {
+		changeSetIDs = slices.Clone(l.state.GetForgottenChangeSetIds())
+	}
+	for _, listed := range changes {
+		if changeSetID := l.saved[listed.GetPath()].changeSetID; !isListed[changeSetID] {
+			isListed[changeSetID], changeSetIDs = true, append(changeSetIDs, []byte(changeSetID))
+		}
+	}
+	return changeSetIDs
+}
+
+// getSavedMessage returns the element of savedPaths for path. It adds one that says what the mount's base does, if there is none.
+func (l *CommitState) getSavedMessage(savedPaths map[string]*pb.SavedPath, path string) *pb.SavedPath {
+	if savedPaths[path] == nil {
+		savedPaths[path] = &pb.SavedPath{Entry: l.savedTree.Get(path).ToProto()}
+	}
+	return savedPaths[path]
+}
+
+// storeChangeSets durably stores state, and gives each path of changeSetIDs its change set, also in savedPaths, which holds all of the mount's.
+func (l *CommitState) storeChangeSets(state *pb.CommitState, savedPaths map[string]*pb.SavedPath, changeSetIDs map[string]string) error {
+	update := mountstore.Update{State: state}
+	for _, path := range sortKeys(changeSetIDs) {
+		saved := l.getSavedMessage(savedPaths, path)
+		saved.ChangeSetId, update.SavedPaths = []byte(changeSetIDs[path]), append(update.SavedPaths, saved)
+	}
+	return l.update(update, mountstore.Synced)
+}
+
+func (l *CommitState) deriveChangeSetID(sequence uint64) []byte {
+	hash := chunk.ComputeHash(fmt.Appendf(nil, "%s/%d", l.record.GetPublicId(), sequence))
+	return hash[:id.Size]
+}
+
+// MarkRecovered says that l was read from a disk, which may be older than the mount's last checkpoint or commit.
+func (l *CommitState) MarkRecovered() { l.mayLackChangeSets, l.mayLackCommits = true, true }
+
+// recoverChangeSets stores the change sets that storage knows and l does not. It asks once after a restart, when there are changes.
+func (l *CommitState) recoverChangeSets(ctx context.Context, changes changeList) error {
+	if !l.mayLackChangeSets || len(changes) == 0 {
+		return nil
+	}
+	var response *pb.FindCommittedChangesResponse
+	isActive, err := l.storage.QueryActive(ctx, format.StateVersion2)
+	if isActive {
+		request := &pb.FindCommittedChangesRequest{WorkspaceId: l.workspaceID.Bytes(), PublicMountId: l.record.GetPublicId()}
+		response, err = Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, request)
+	}
+	if apierror.HasCode(err, apierror.NotFound) {
+		return nil // The workspace was deleted, which the caller's request reports.
+	} else if err != nil {
+		return err
+	}
+	state := proto.CloneOf(l.state)
+	for state.ChangeSetCount < response.GetChangeSetCount() {
+		state.ChangeSetCount++
+		state.ForgottenChangeSetIds = append(state.ForgottenChangeSetIds, l.deriveChangeSetID(state.ChangeSetCount))
+		if len(state.ForgottenChangeSetIds) >= maxChangeSets {
+			return apierror.New(apierror.BaseExpired, "the executor has forgotten at least %d checkpoints of %q, as after a restart from an older data directory: "+
+				"save its changes with `snapws commit --to-fork NAME`", maxChangeSets, l.record.GetDirectory())
+		}
+	}
+	if state.GetChangeSetCount() > l.state.GetChangeSetCount() {
+		err = l.storeChangeSets(state, nil, nil)
+	}
+	l.mayLackChangeSets = err != nil
+	return err
+}
+
+// addChangeSet gives a change set to each change that has none. Directories need none: creating or deleting one twice doubles nothing.
+func (l *CommitState) addChangeSet(ctx context.Context, savedPaths map[string]*pb.SavedPath, changes changeList) error {
+	if err := l.recoverChangeSets(ctx, changes); err != nil {
+		return err
+	}
+	state := proto.CloneOf(l.state)
+	state.ChangeSetCount++
+	changeSetID, changeSetIDs := l.deriveChangeSetID(state.ChangeSetCount), map[string]string{}
+	if earlier := l.listChangeSetIDs(changes); len(earlier) >= maxChangeSets {
+		changeSetID = earlier[len(earlier)-1] // That can only add conflicts.
+	}
+	for c := range changes.all() {
+		if !c.isDirectory() && l.saved[c.after.Path].changeSetID == "" {
+			changeSetIDs[c.after.Path] = string(changeSetID)
+		}
+	}
+	if len(changeSetIDs) == 0 {
+		return nil
+	}
+	return l.storeChangeSets(state, savedPaths, changeSetIDs)
+}
+
+// KeepChangeSets takes over, from the commit state that a rebase replaces, the change sets of the changes that plan keeps.
+func (l *CommitState) KeepChangeSets(previous *CommitState, plan *RebasePlan) error {
+	changeSetIDs := map[string]string{}
+	for _, entry := range plan.Changes {
+		if changeSetID := previous.saved[entry.Path].changeSetID; changeSetID != "" && !entry.HasSameContent(l.savedTree.Get(entry.Path)) {
+			changeSetIDs[entry.Path] = changeSetID
+		}
+	}
+	state := proto.CloneOf(l.state)
+	if l.mayLackChangeSets, state.ChangeSetCount = previous.mayLackChangeSets, previous.state.GetChangeSetCount(); len(plan.Changes) > 0 {
+		state.ForgottenChangeSetIds = previous.state.GetForgottenChangeSetIds()
+	}
+	if state.GetChangeSetCount() == 0 && len(changeSetIDs) == 0 {
+		return nil
+	}
+	savedPaths, err := l.store.ReadSavedPaths(l.mountID)
+	if err != nil {
+		return err
+	}
+	return l.storeChangeSets(state, savedPaths, changeSetIDs)
+}
+
+// checkCommittedCopies returns a conflict if another mount has committed one of changes that isDecided does not accept.
+// It covers every generation that existed when it was called.
+func (l *CommitState) checkCommittedCopies(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
+	if err := l.checkChangeSets(ctx, changes, isDecided, func(path string) []byte { return []byte(l.saved[path].changeSetID) }); err != nil {
+		return err
+	}
+	for _, changeSetID := range l.state.GetForgottenChangeSetIds() {
+		if err := l.checkChangeSets(ctx, changes, isDecided, func(path string) []byte {
+			if l.savedTree.Get(path).Kind == manifest.Directory {
+				return nil
+			}
+			return changeSetID
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkChangeSets is checkCommittedCopies for one change set of each path. getChangeSetID is empty for a path without one.
+func (l *CommitState) checkChangeSets(
+	ctx context.Context, changes changeList, isDecided func(path string) bool, getChangeSetID func(path string) []byte,
+) error {
+	var copies []*pb.CheckpointedChange
+	for _, listed := range changes {
+		path := listed.GetPath()
+		if changeSetID := getChangeSetID(path); len(changeSetID) > 0 && !isDecided(path) {
+			copies = append(copies, &pb.CheckpointedChange{Path: []byte(path), ChangeSetId: changeSetID, BaseGeneration: uint64(l.getBaseGeneration(path))})
+		}
+	}
+	for page := range slices.Chunk(copies, manifest.MaxBatchChanges) {
+		request := &pb.FindCommittedChangesRequest{WorkspaceId: l.workspaceID.Bytes(), Changes: page}
+		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, request)
+		if err != nil {
+			return err
+		}
+		if err := l.explainCommittedChanges(response.GetConflicts(), reasonCommittedCopy); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// explainCommittedChanges returns the error for conflicts that all have reason, or nil if there are none.
+func (l *CommitState) explainCommittedChanges(conflicts []*pb.Conflict, reason string) error {
+	if len(conflicts) == 0 {
+		return nil
+	}
+	reasons := map[string]string{}
+	for _, conflict := range conflicts {
+		reasons[string(conflict.GetPath())] = reason
+	}
+	return l.newConflictError(conflicts, reasons, "")
+}

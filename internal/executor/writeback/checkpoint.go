@@ -1,0 +1,211 @@
+package writeback
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A checkpoint's files are descriptionPath, a pb.CheckpointDescription, and the data files. Those hold, in path order,
+// each chunk that the mount shows and that is in no generation which the checkpoint pins.
+const (
+	descriptionPath   = "checkpoint"
+	dataPathFormat    = "data-%08x"
+	maxDataFileChunks = 1024
+)
+
+// CheckpointOptions holds what the commit state does not know about a checkpoint.
+type CheckpointOptions struct {
+	// TTL is 0 for the retention.
+	TTL           time.Duration
+	HasReadFailed bool
+}
+
+// HasUnsavedWork reports whether capture has a change that status lists, or the next commit must report an earlier one's result.
+func (l *CommitState) HasUnsavedWork(ctx context.Context, capture *snapshot.Capture) (bool, error) {
+	capture = new(*capture)
+	changes, _, err := l.findSavableChanges(ctx, capture)
+	return len(changes) > 0 || l.state.GetUnreported() != nil || len(l.findTouches(ctx, capture)) > 0, err
+}
+
+// Checkpoint stores capture, which must include the excluded paths, with the commit state. The caller has resolved the pending commit.
+func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture, options CheckpointOptions) (*pb.CheckpointResponse, error) {
+	if err := l.storage.RequireVersion(ctx, format.StateVersion2, "a checkpoint"); err != nil {
+		return nil, err
+	}
+	capture = new(*capture) // The caller's keeps the indexes that the mount has.
+	description, err := l.describeMount(ctx, capture)
+	if err != nil {
+		return nil, err
+	}
+	description.HasReadFailed = options.HasReadFailed
+	encoded, err := proto.Marshal(description)
+	if err != nil {
+		return nil, apierror.New(apierror.LimitExceeded, "encode the checkpoint of %q: %w", l.record.GetDirectory(), err)
+	}
+	files, read := l.planCheckpointFiles(capture, encoded)
+	uploaded := l.listReusablePacks()
+	result, err := retryExpired(func() (*pb.Result, error) {
+		result, err := l.submitCheckpoint(ctx, files, read, uploaded, options.TTL)
+		if err != nil {
+			clear(uploaded)
+		}
+		return result, err
+	})
+	l.checkpointPacks = map[chunk.Hash]*packSet{}
+	if err != nil {
+		return nil, l.explainCheckpointRefusal(err)
+	}
+	for _, file := range files {
+		for _, hash := range file.Chunks {
+			if packs := uploaded[hash]; packs != nil {
+				l.checkpointPacks[hash] = packs
+			}
+		}
+	}
+	return &pb.CheckpointResponse{Checkpoint: result.GetCheckpoint(), Skipped: listSkipped(capture)}, nil
+}
+
+func (l *CommitState) explainCheckpointRefusal(err error) error {
+	if apierror.HasCode(err, apierror.BaseExpired) {
+		return fmt.Errorf("no checkpoint was made: %w", l.explainRefusal(err))
+	}
+	return err
+}
+
+// listReusablePacks returns the packs of the last checkpoint and the early uploads. Storage refuses one that it has collected as expired.
+func (l *CommitState) listReusablePacks() map[chunk.Hash]*packSet {
+	uploaded := map[chunk.Hash]*packSet{}
+	for hash, packs := range l.early.packs {
+		if time.Since(packs.earlyStart) <= maxEarlyAge {
+			uploaded[hash] = packs
+		}
+	}
+	maps.Copy(uploaded, l.checkpointPacks)
+	return uploaded
+}
+
+func (l *CommitState) submitCheckpoint(
+	ctx context.Context, files []manifest.Entry, read snapshot.ChunkReader, uploaded map[chunk.Hash]*packSet, ttl time.Duration,
+) (*pb.Result, error) {
+	u := l.newUploader(id.New[id.Workspace](), nil)
+	u.owner = l.workspaceID.Bytes()
+	defer u.releaseStage()
+	u.uploaded, u.isCheckpoint = uploaded, true
+	for _, file := range files {
+		u.expectedBytes += file.Size
+	}
+	payload, err := u.buildPayload(ctx, convertAll(slices.Values(files), func(file manifest.Entry) write { return write{entry: file} }), read)
+	if err != nil {
+		return nil, err
+	}
+	return l.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_CreateCheckpoint{CreateCheckpoint: &pb.CreateCheckpoint{
+		CheckpointId: u.workspaceID.Bytes(), Payload: payload, MountId: l.mountID.Bytes(), WorkspaceId: l.workspaceID.Bytes(),
+		LastGeneration: l.state.GetLastGeneration(), TtlNs: int64(ttl), PublicMountId: l.record.GetPublicId(), ChangeSetCount: l.state.GetChangeSetCount(),
+	}}})
+}
+
+// describeMount gives the changes their change sets, and returns all that a resumed mount needs apart from chunks.
+// Afterwards capture has Git's indexes in their stored form.
+func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Capture) (*pb.CheckpointDescription, error) {
+	changes, _, err := l.findSavableChanges(ctx, capture)
+	if err != nil {
+		return nil, err
+	}
+	savedPaths, err := l.store.ReadSavedPaths(l.mountID)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.addChangeSet(ctx, savedPaths, changes); err != nil {
+		return nil, err
+	}
+	description := &pb.CheckpointDescription{Rules: l.record.GetWorkspace().GetRules(), State: l.state, Directories: l.locateDirectories(capture, savedPaths)}
+	for _, path := range sortKeys(savedPaths) {
+		description.SavedPaths = append(description.SavedPaths, savedPaths[path])
+	}
+	for _, entry := range manifest.Diff(l.base.Tree(), capture.Tree) {
+		description.Changes = append(description.Changes, entry.ToProto())
+	}
+	l.verifyReplacedChunks(changes)
+	if damage := l.base.CheckIntegrity(); damage != nil {
+		description.BaseDamage = strings.ToValidUTF8(damage.Error(), "\uFFFD")
+	}
+	return description, nil
+}
+
+// locateDirectories says where the mount now has its saved directories, whose IDs mean nothing in another mount.
+// It leaves out those of the base that are in place or deleted, and clears the IDs of the others in savedPaths.
+func (l *CommitState) locateDirectories(capture *snapshot.Capture, savedPaths map[string]*pb.SavedPath) (locations []*pb.DirectoryLocation) {
+	changes, includeAll := listContentChanges(l.savedTree, capture.Tree), func(change) bool { return true }
+	paths := slices.Concat(listChangedDirectories(l.savedTree, changes, includeAll), listChangedDirectories(capture.Tree, changes, includeAll))
+	for path, saved := range savedPaths {
+		if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_DIRECTORY {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	paths = slices.Compact(paths)
+	pathsByID := map[snapshot.DirectoryID]string{}
+	for _, path := range paths {
+		if capture.Tree.Get(path).Kind == manifest.Directory {
+			pathsByID[capture.GetDirectoryID(path)] = path
+		}
+	}
+	for _, path := range paths {
+		location := pathsByID[l.getSavedDirectoryID(path)]
+		isDeleted := location == "" && capture.Tree.Get(path).Kind != manifest.Directory
+		if l.savedTree.Get(path).Kind != manifest.Directory || savedPaths[path] == nil && (location == path || isDeleted) {
+			continue
+		}
+		if l.getSavedMessage(savedPaths, path).DirectoryId = noDirectoryID; location != "" {
+			locations = append(locations, &pb.DirectoryLocation{SavedPath: []byte(path), Path: []byte(location)})
+		}
+	}
+	return locations
+}
+
+// planCheckpointFiles returns the files of a checkpoint in path order, and the reader of their chunks.
+func (l *CommitState) planCheckpointFiles(capture *snapshot.Capture, description []byte) ([]manifest.Entry, snapshot.ChunkReader) {
+	// The first pass finds the chunks of the mount's own commits.
+	c := &commit{CommitState: l, uploader: l.newUploader(l.workspaceID, l.mountID.Bytes())}
+	for _, tree := range []manifest.Tree{l.base.Tree(), capture.Tree} {
+		c.changes = listContentChanges(l.savedTree, tree)
+		c.addSources()
+	}
+	files := []manifest.Entry{{Path: descriptionPath, Kind: manifest.File, Size: int64(len(description)), Chunks: chunk.Split(description)}}
+	origins := map[chunk.Hash]missingChunk{}
+	for change := range listContentChanges(l.base.Tree(), capture.Tree).all() {
+		for index, ref := range change.after.AllChunks() {
+			if _, hasSource := c.uploader.sources[ref.Hash]; hasSource || origins[ref.Hash].entry != nil {
+				continue
+			}
+			origins[ref.Hash] = missingChunk{&change.after, index}
+			if last := files[len(files)-1]; len(files) == 1 || last.Size%chunk.MaxSize != 0 || len(last.Chunks) == maxDataFileChunks {
+				files = append(files, manifest.Entry{Path: fmt.Sprintf(dataPathFormat, len(files)), Kind: manifest.File})
+			}
+			last := &files[len(files)-1]
+			last.Size, last.Chunks = last.Size+int64(ref.Size), append(last.Chunks, ref.Hash)
+		}
+	}
+	readCapture := l.explainCollected(capture.ReadChunk)
+	return files, func(ctx context.Context, file manifest.Entry, index int, buffer []byte) ([]byte, error) {
+		if file.Path == descriptionPath {
+			return append(buffer[:0], description[index*chunk.MaxSize:][:file.GetChunk(index).Size]...), nil
+		}
+		origin := origins[file.Chunks[index]]
+		return readCapture(ctx, *origin.entry, origin.index, buffer)
+	}
+}

@@ -1,0 +1,42 @@
+package writeback
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const reasonForgottenCommit = "this mount made that commit, and its executor has forgotten it, so a merge could repeat the change"
+
+// checkForgottenCommits returns a conflict if the mount has committed a file of changes that isDecided does not accept, and l lacks that commit.
+// Storage refuses every commit of such a mount, so only a rebase needs this. It follows recoverChangeSets, which has learned the format version.
+func (l *CommitState) checkForgottenCommits(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
+	if !l.mayLackCommits || !l.storage.IsActive(format.StateVersion2) {
+		return nil
+	}
+	var undecided []*pb.CheckpointedChange
+	for c := range changes.all() {
+		if path := c.after.Path; !c.isDirectory() && !isDecided(path) {
+			undecided = append(undecided, &pb.CheckpointedChange{Path: []byte(path), BaseGeneration: uint64(l.getBaseGeneration(path))})
+		}
+	}
+	for page := range slices.Chunk(undecided, manifest.MaxBatchChanges) {
+		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, &pb.FindCommittedChangesRequest{
+			WorkspaceId: l.workspaceID.Bytes(), Changes: page, MountId: l.mountID.Bytes(), LastGeneration: max(l.state.GetLastGeneration(), l.record.GetGeneration()),
+		})
+		if err != nil {
+			return err
+		}
+		if l.mayLackCommits = response.GetHasLaterCommit(); !l.mayLackCommits {
+			return nil
+		}
+		if err := l.explainCommittedChanges(response.GetConflicts(), reasonForgottenCommit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

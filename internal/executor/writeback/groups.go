@@ -1,0 +1,174 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
+	"github.com/quillfern/snapws/internal/executor/pathrules"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// classifier is a pathrules.Classifier that reads headers from a capture. Its results hold only if readErr is nil afterwards.
+type classifier struct {
+	*pathrules.Classifier
+	readErr error
+}
+
+// newClassifier classifies the paths of trees, newest first. A file that capture lacks counts as being written.
+func newClassifier(ctx context.Context, rules *pathrules.Rules, capture *snapshot.Capture, trees ...manifest.Tree) *classifier {
+	c := &classifier{}
+	c.Classifier = rules.NewClassifier(func(entry manifest.Entry) []byte {
+		if entry = capture.Tree.Get(entry.Path); entry.Size == 0 {
+			return nil
+		}
+		header, err := capture.ReadChunk(ctx, entry, 0, nil)
+		if !apierror.HasCode(err, apierror.Busy) {
+			c.readErr = cmp.Or(c.readErr, err)
+		}
+		return header
+	}, trees...)
+	return c
+}
+
+// applyStoreRules gives each change its atomic group. It removes and lists the lock files, and the changes of the groups that were only read.
+// The deletion of a lock file that an earlier release saved is a change.
+func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Capture, changes changeList) (changeList, []*pb.SkippedPath, error) {
+	classifier := newClassifier(ctx, l.rules, capture, capture.Tree, l.savedTree)
+	isWritten, specialClasses := map[*pathrules.Group]bool{}, map[string]pathrules.Class{}
+	changedPaths := map[*pathrules.Group][]string{}
+	isPlain := l.findPlainChanges(ctx, capture, changes)
+	for index, listed := range changes {
+		if isPlain[index] {
+			continue
+		}
+		c := listed.expand()
+		class := classifier.Classify(c.after.Path)
+		if class.Role == pathrules.Lock && (!c.after.Exists() || c.before.Kind == manifest.Directory) {
+			class.Role = pathrules.Data
+		}
+		if changes[index].group = class.Group; class.Role != pathrules.Data {
+			specialClasses[c.after.Path] = class
+		}
+		if class.Role != pathrules.Lock && class.Group != nil {
+			changedPaths[class.Group] = append(changedPaths[class.Group], c.after.Path)
+		}
+		if class.Role != pathrules.Lock && class.Group != nil && !isWritten[class.Group] {
+			isRead, err := l.isSideEffectOfRead(ctx, capture, c, class.Role)
+			if err != nil {
+				return nil, nil, err
+			}
+			isWritten[class.Group] = !isRead
+		}
+	}
+	queriedBy, err := l.findQueriedGroups(ctx, capture, changedPaths)
+	if err != nil {
+		return nil, nil, err
+	}
+	var skipped []*pb.SkippedPath
+	changes = slices.DeleteFunc(changes, func(listed listedChange) bool {
+		path := listed.GetPath()
+		switch class := specialClasses[path]; {
+		case class.Role == pathrules.Lock:
+			skipped = append(skipped, newSkippedLock(path, class))
+		case queriedBy[listed.group] != "":
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: "left by a reader of " + queriedBy[listed.group]})
+		case listed.group == nil || isWritten[listed.group]:
+			return false
+		case class.Role != pathrules.GitIndex && listed.expand().after.Exists():
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: "left by a reader of " + class.Store})
+		}
+		return true
+	})
+	return changes, skipped, classifier.readErr
+}
+
+// findPlainChanges examines a large commit in parallel, and marks changes that have neither a group nor a role. It may leave any change unmarked.
+func (l *CommitState) findPlainChanges(ctx context.Context, capture *snapshot.Capture, changes changeList) (isPlain []bool) {
+	isPlain = make([]bool, len(changes))
+	if len(changes) <= manifest.MaxBatchChanges {
+		return isPlain
+	}
+	var group sync.WaitGroup
+	length := len(changes)/runtime.GOMAXPROCS(0) + 1
+	for start := 0; start < len(changes); start += length {
+		group.Go(func() {
+			classifier := newClassifier(ctx, l.rules, capture, capture.Tree, l.savedTree)
+			for index := start; index < min(start+length, len(changes)) && classifier.readErr == nil; index++ {
+				isPlain[index] = classifier.Classify(changes[index].GetPath()) == pathrules.Class{} && classifier.readErr == nil
+			}
+		})
+	}
+	group.Wait()
+	return isPlain
+}
+
+func newSkippedLock(path string, class pathrules.Class) *pb.SkippedPath {
+	return &pb.SkippedPath{Path: []byte(path), Reason: "a lock file of " + class.Store}
+}
+
+// RemoveLockFiles returns what an import of capture saves, and the lock files that it leaves out.
+// Afterwards capture has Git's indexes in their stored form.
+func RemoveLockFiles(ctx context.Context, capture *snapshot.Capture) (_ manifest.Tree, skipped []*pb.SkippedPath, _ error) {
+	rules, err := pathrules.New(nil)
+	if err == nil {
+		err = convertImportedIndexes(ctx, capture)
+	}
+	if err != nil {
+		return manifest.Tree{}, nil, err
+	}
+	classifier := newClassifier(ctx, rules, capture, capture.Tree)
+	var deletions []manifest.Entry
+	for entry := range capture.Tree.All() {
+		if class := classifier.FindRole(entry.Path); class.Role == pathrules.Lock {
+			deletions, skipped = append(deletions, manifest.Entry{Path: entry.Path}), append(skipped, newSkippedLock(entry.Path, class))
+		}
+	}
+	return capture.Tree.Apply(deletions), skipped, classifier.readErr
+}
+
+// isSideEffectOfRead reports whether a query can cause the change of a file that has role.
+func (l *CommitState) isSideEffectOfRead(ctx context.Context, capture *snapshot.Capture, c change, role pathrules.Role) (bool, error) {
+	switch {
+	case c.before.Kind > manifest.File || c.after.Kind > manifest.File:
+		return false, nil
+	case role == pathrules.Log:
+		return c.before.Size == 0 && c.after.Size == 0, nil
+	case role == pathrules.GitIndex:
+		return l.isSavedGitIndex(ctx, c.after, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+			return readCaptured(ctx, capture, entry)
+		})
+	default:
+		return role == pathrules.Transient, nil
+	}
+}
+
+// fileReader returns the content of a file of one version of the workspace.
+type fileReader func(context.Context, manifest.Entry) ([]byte, error)
+
+// isSavedGitIndex reports whether index differs from the saved one at most in cached data.
+func (l *CommitState) isSavedGitIndex(ctx context.Context, index manifest.Entry, read fileReader) (bool, error) {
+	saved := l.savedTree.Get(index.Path)
+	if saved.Kind != manifest.File || index.Kind != manifest.File || max(saved.Size, index.Size) > maxMergeFileBytes {
+		return false, nil
+	}
+	after, err := read(ctx, index)
+	var before []byte
+	if err == nil {
+		before, err = l.readSaved(ctx, saved)
+	}
+	if apierror.HasCode(err, apierror.Busy) || apierror.HasCode(err, apierror.NotFound) {
+		return false, nil // git is still writing the index, or the saved one was collected after the lease expired.
+	}
+	return err == nil && gitindex.HasSameEntries(before, after), err
+}
+
+func readCaptured(ctx context.Context, capture *snapshot.Capture, entry manifest.Entry) ([]byte, error) {
+	return readFile(entry, func(index int) ([]byte, error) { return capture.ReadChunk(ctx, entry, index, nil) })
+}

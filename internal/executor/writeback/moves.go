@@ -1,0 +1,119 @@
+package writeback
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/format/manifest"
+)
+
+// A commit records a move as a deletion and an addition. A merge recognizes it by content, and only
+// where both sides deleted the source: in every other case the source has a conflict of its own, or none.
+
+// contentKey identifies the content of a file or symbolic link, whatever its mode.
+type contentKey string
+
+func getContentKey(entry manifest.Entry) contentKey {
+	key := append([]byte{byte(entry.Kind)}, entry.Target...)
+	for _, hash := range entry.Chunks {
+		key = append(key, hash[:]...)
+	}
+	return contentKey(key)
+}
+
+// isDeletedOnBothSides reports whether c deletes a file or symbolic link, and upstream, the head's entry, is absent too.
+func (c change) isDeletedOnBothSides(upstream manifest.Entry) bool {
+	return c.before.Exists() && !c.isDirectory() && !c.after.Exists() && !upstream.Exists()
+}
+
+// getMoveSources returns the entries that both sides deleted, by content.
+func (m *merger) getMoveSources() map[contentKey][]manifest.Entry {
+	if m.moveSources == nil {
+		m.moveSources = map[contentKey][]manifest.Entry{}
+		for before, after := range manifest.Diff(m.savedTree, m.capture.Tree) {
+			if (change{before: before, after: after}).isDeletedOnBothSides(m.head.Get(before.Path)) && !m.isRegenerable(before.Path) {
+				key := getContentKey(before)
+				m.moveSources[key] = append(m.moveSources[key], before)
+			}
+		}
+	}
+	return m.moveSources
+}
+
+// findAncestor returns the entry from which both sides' files derive. That is the source of a move if both
+// sides moved it here, or if one did and the other moved and edited it. Otherwise it is c.before.
+func (m *merger) findAncestor(c change, upstream manifest.Entry) manifest.Entry {
+	if c.before.Size == 0 || slices.Equal(c.after.Chunks, upstream.Chunks) {
+		for _, entry := range []manifest.Entry{c.after, upstream} {
+			if sources := m.getMoveSources()[getContentKey(entry)]; len(sources) > 0 {
+				return sources[0]
+			}
+		}
+	}
+	return c.before
+}
+
+// mayBeEditedMove reports whether two new files may both be edits of a moved file, whose lines a union would double.
+func (m *merger) mayBeEditedMove(ourContent, theirContent []byte) bool {
+	if len(m.getMoveSources()) == 0 {
+		return false
+	}
+	isOurLine := map[string]bool{}
+	for line := range bytes.Lines(ourContent) {
+		isOurLine[string(bytes.TrimSpace(line))] = true
+	}
+	for line := range bytes.Lines(theirContent) {
+		if line = bytes.TrimSpace(line); len(line) > 0 && isOurLine[string(line)] {
+			return true
+		}
+	}
+	return false
+}
+
+// listMoveTargets returns, by content, the paths at which tree gained the content of a move's source.
+func (m *merger) listMoveTargets(tree manifest.Tree) map[contentKey][]string {
+	targets := map[contentKey][]string{}
+	for before, after := range manifest.Diff(m.savedTree, tree) {
+		if key := getContentKey(after); len(m.getMoveSources()[key]) > 0 && key != getContentKey(before) {
+			targets[key] = append(targets[key], after.Path)
+		}
+	}
+	return targets
+}
+
+// mergeMoves finds the files that the two sides moved to different paths. It needs the whole head if both sides deleted a file.
+func (m *merger) mergeMoves() {
+	if len(m.isDeletedTwice) == 0 {
+		return
+	}
+	ourTargets, theirTargets := m.listMoveTargets(m.capture.Tree), m.listMoveTargets(m.head)
+	for key, sources := range m.getMoveSources() {
+		onlyOurs, onlyTheirs := subtractPaths(ourTargets[key], theirTargets[key]), subtractPaths(theirTargets[key], ourTargets[key])
+		if sharedCount := len(ourTargets[key]) - len(onlyOurs); len(onlyOurs) == 0 || len(onlyTheirs) == 0 || sharedCount >= len(sources) {
+			continue
+		}
+		// A choice drops the other side's name only if the content identifies it, and it replaced no file.
+		isUnambiguous := len(sources) == 1 && len(onlyOurs) == 1 && len(onlyTheirs) == 1 && (sources[0].Size > 0 || sources[0].Target != "")
+		for _, source := range sources {
+			switch choice := m.getChoice(source.Path); {
+			case !m.isDeletedTwice[source.Path]:
+			case choice == neither:
+				m.unresolved[source.Path] = fmt.Sprintf("moved to %q here and to %q upstream", onlyOurs[0], onlyTheirs[0])
+			case !isUnambiguous:
+			case choice == ours && !m.savedTree.Get(onlyTheirs[0]).Exists() && !m.capture.Tree.Get(onlyTheirs[0]).Exists():
+				m.entries[onlyTheirs[0]] = manifest.Entry{Path: onlyTheirs[0]}
+			case choice == theirs && !m.savedTree.Get(onlyOurs[0]).Exists():
+				delete(m.entries, onlyOurs[0])
+			}
+		}
+	}
+}
+
+// subtractPaths returns the paths that are not in others, which is sorted.
+func subtractPaths(paths, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		_, found := slices.BinarySearch(others, path)
+		return found
+	})
+}

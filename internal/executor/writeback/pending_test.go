@@ -1,0 +1,88 @@
+package writeback
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/session"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// reopenCommitState returns the state of the only mount, as a restarted executor finds it.
+func reopenCommitState(t *testing.T, w *Writer) *CommitState {
+	mounts, err := w.store.Load()
+	require.NoError(t, err)
+	l, err := w.OpenCommitState(mounts[0])
+	require.NoError(t, err)
+	l.SetBase(commitStateBase{mount: &directoryMount{}})
+	return l
+}
+
+// newPendingState returns a restarted mount whose pending commit saves fileCount regenerable files.
+func newPendingState(t *testing.T, fileCount int) *CommitState {
+	store, err := mountstore.Open(vfs.Default, t.TempDir()+"/mounts")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	require.NoError(t, store.Add(id.New[id.Mount](), &pb.LocalMount{Generation: 1, Workspace: &pb.WorkspaceInfo{Id: id.New[id.Workspace]().Bytes()}}))
+	w := New(nil, nil, nil, session.New(nil, nil), store)
+	l := reopenCommitState(t, w)
+	pending := &pb.PendingCommit{Command: &pb.Command{Operation: &pb.Command_Commit{Commit: &pb.Commit{}}}, Response: &pb.CommitResponse{}}
+	_, err = l.addPendingPaths(pending, func(yield func(*pb.SavedPath) bool) {
+		for index := range fileCount {
+			yield(&pb.SavedPath{Entry: manifest.Entry{Path: fmt.Sprint(index), Kind: manifest.File}.ToProto(), Role: roleRegenerable})
+		}
+	})
+	require.NoError(t, err)
+	require.NoError(t, l.update(mountstore.Update{State: &pb.CommitState{Pending: pending}}, mountstore.Synced))
+	return reopenCommitState(t, w)
+}
+
+func TestPendingCommitOutcomes(t *testing.T) {
+	const fileCount = pendingPageLength + 1
+	generation := &pb.GenerationInfo{Generation: 5}
+	refuse := func(code apierror.Code) *pb.Result {
+		return &pb.Result{Error: apierror.ToProto(apierror.New(code, "refused"))}
+	}
+	for name, c := range map[string]struct {
+		result *pb.Result
+		// expected is nil if the paths stay unsaved.
+		expected       *savedPath
+		lastGeneration uint64
+		isKept         bool
+	}{
+		"accepted":             {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5}, 5, true},
+		"omitted":              {&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, &savedPath{diverged: true}, 5, true},
+		"wholly omitted":       {&pb.Result{Omissions: &pb.Omissions{OmitsRegenerable: true, IsComplete: true}}, &savedPath{diverged: true}, 0, true},
+		"key of another mount": {&pb.Result{Generation: generation, Replayed: true}, nil, 0, true},
+		"conflict":             {refuse(apierror.Conflict), nil, 0, true},
+		"expired":              {refuse(apierror.UploadExpired), nil, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newPendingState(t, fileCount)
+			require.True(t, l.HasPending())
+			require.Zero(t, l.savedTree.Len(), "nothing counts as saved before the result")
+			_, err := l.finishPending(c.result, false)
+			require.NoError(t, err)
+			for _, l := range []*CommitState{l, reopenCommitState(t, l.Writer)} {
+				require.False(t, l.HasPending())
+				require.Equal(t, c.lastGeneration, l.state.GetLastGeneration())
+				require.Equal(t, c.isKept, l.state.GetUnreported() != nil)
+				if c.expected == nil {
+					require.Zero(t, l.savedTree.Len())
+					continue
+				}
+				require.Equal(t, fileCount, l.savedTree.Len())
+				for path, saved := range l.saved {
+					require.Equal(t, *c.expected, saved, path)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,202 @@
+package writeback
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/format/pathglob"
+)
+
+const (
+	// maxLinkCount is Linux's limit on the symbolic links of one path.
+	maxLinkCount = 40
+	// maxResolutionSteps bounds the entries that the preconditions of one commit visit.
+	maxResolutionSteps = 1 << 22
+)
+
+// pathResolver finds everything that the paths of --require-unchanged lead to in a tree.
+type pathResolver struct {
+	tree   manifest.Tree
+	scopes []scope
+	// argument is the path that is being resolved, and stepCount counts the entries visited for all of them.
+	argument  string
+	stepCount int
+	// isFollowed has the links that a glob or a directory covered, and isCovered the paths that a scope covers as a whole.
+	isFollowed, isCovered map[string]bool
+	// endsAtAbsent says that a path, other than a followed link's, does not exist.
+	endsAtAbsent bool
+}
+
+// resolveRequiredPaths returns the scopes of paths in saved. Each covers the symbolic links on its way, and what they lead to.
+// A path with a metacharacter is a glob unless saved or captured has it.
+func resolveRequiredPaths(saved, captured manifest.Tree, paths [][]byte) ([]scope, error) {
+	r := &pathResolver{tree: saved, isFollowed: map[string]bool{}, isCovered: map[string]bool{}}
+	for _, path := range paths {
+		r.argument = string(path)
+		names, patternCount := strings.Split(r.argument, "/"), 0
+		if !captured.Get(r.argument).Exists() {
+			patternCount = len(names)
+		}
+		problem, err := r.resolvePath("", names, patternCount)
+		if problem != "" {
+			return nil, apierror.New(apierror.InvalidArgument, "the precondition %q %s", r.argument, problem)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range sortKeys(r.isCovered) {
+		if !isBelowAny(path, r.isCovered) {
+			r.scopes = append(r.scopes, scope{path: path})
+		}
+	}
+	return r.scopes, nil
+}
+
+const problemNoMatch = "is a glob that matches nothing"
+
+// resolvePath follows names from directory, as the kernel would. The last patternCount names may be a glob.
+// problem says why the path leads nowhere in the mount.
+func (r *pathResolver) resolvePath(directory string, names []string, patternCount int) (problem string, err error) {
+	for linkCount := 0; len(names) > 0; {
+		name := names[0]
+		entry := r.tree.Get(manifest.JoinPath(directory, name))
+		if len(names) <= patternCount && !pathglob.IsLiteral(name) && !entry.Exists() {
+			matchCount, err := r.resolveGlob(directory, strings.Join(names, "/"))
+			if matchCount == 0 && err == nil {
+				return problemNoMatch, nil
+			}
+			return "", err
+		}
+		names = names[1:]
+		patternCount = min(patternCount, len(names))
+		switch {
+		case name == "" || name == ".":
+		case name == ".." && directory == "":
+			return "leaves the mount", nil
+		case name == "..":
+			directory, _ = manifest.SplitPath(directory)
+		case entry.Kind == manifest.Directory:
+			directory = entry.Path
+		case entry.Kind == manifest.Symlink:
+			r.isCovered[entry.Path] = true
+			if strings.HasPrefix(entry.Target, "/") {
+				return fmt.Sprintf("leaves the mount through the symbolic link %q", entry.Path), nil
+			} else if linkCount++; linkCount > maxLinkCount {
+				return "has a loop of symbolic links", nil
+			}
+			names = append(strings.Split(entry.Target, "/"), names...)
+		case !pathglob.IsLiteral(strings.Join(names[len(names)-patternCount:], "/")):
+			return problemNoMatch, nil
+		case slices.Contains(names, "..") && manifest.ValidatePath(manifest.JoinPath(directory, name)) == nil:
+			// The run may have created this directory.
+			directory = manifest.JoinPath(directory, name)
+			r.isCovered[directory] = true
+		default:
+			// The rest need not exist.
+			r.endsAtAbsent = r.endsAtAbsent || len(r.isFollowed) == 0 && (!entry.Exists() || len(names) > 0)
+			if whole := strings.Join(append([]string{entry.Path}, names...), "/"); manifest.ValidatePath(whole) == nil {
+				r.isCovered[whole] = true
+			} else if manifest.ValidatePath(entry.Path) == nil {
+				r.isCovered[entry.Path] = true
+			}
+			return "", nil
+		}
+	}
+	if r.isCovered[directory] || isBelowAny(directory, r.isCovered) {
+		return "", nil
+	}
+	r.isCovered[directory] = true
+	return "", r.followLinksBelow(directory)
+}
+
+// resolveGlob covers the matches of pattern below directory, those that appear later too.
+func (r *pathResolver) resolveGlob(directory, pattern string) (matchCount int, err error) {
+	glob, err := pathglob.Compile(pattern)
+	if err != nil {
+		return 0, err
+	}
+	r.scopes = append(r.scopes, scope{directory, pattern})
+	entries := r.tree.Children(directory)
+	if glob.IsRecursive() {
+		entries = r.tree.Descendants(directory)
+	}
+	splits := splitGlob(pattern)
+	for entry := range entries {
+		relative := entry.Path[len(manifest.GetPrefix(directory)):]
+		if err := r.countStep(); err != nil {
+			return 0, err
+		}
+		if glob.Match(relative) {
+			matchCount++
+			if err := cmp.Or(r.followLink(entry), r.followLinksBelow(entry.Path)); err != nil {
+				return 0, err
+			}
+		}
+		for _, split := range splits {
+			if entry.Kind != manifest.Symlink || !split.start.Match(relative) {
+				continue
+			}
+			// The glob goes on behind this link. All that the link leads to is covered, so the rest is resolved only to count its matches.
+			probe := &pathResolver{tree: r.tree, argument: r.argument, stepCount: r.stepCount, isFollowed: map[string]bool{}, isCovered: map[string]bool{}}
+			problem, err := probe.resolvePath("", slices.Concat(strings.Split(entry.Path, "/"), split.rest), len(split.rest))
+			if r.stepCount = probe.stepCount; problem == "" && !probe.endsAtAbsent {
+				matchCount++
+			}
+			if err := cmp.Or(err, r.followLink(entry)); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return matchCount, nil
+}
+
+// A globSplit is a glob cut at a slash.
+type globSplit struct {
+	start *pathglob.Glob
+	rest  []string
+}
+
+// splitGlob cuts pattern at each slash before the first **, which, as in a shell, follows no link.
+func splitGlob(pattern string) (splits []globSplit) {
+	beforeRecursion, _, _ := strings.Cut(pattern, "**")
+	for directory := range manifest.Ancestors(beforeRecursion) {
+		if start, err := pathglob.Compile(directory); err == nil {
+			splits = append(splits, globSplit{start, strings.Split(pattern[len(directory)+1:], "/")})
+		}
+	}
+	return splits
+}
+
+func (r *pathResolver) followLinksBelow(directory string) error {
+	if directory == "" {
+		return nil // The root covers everything.
+	}
+	for entry := range r.tree.Descendants(directory) {
+		if err := cmp.Or(r.countStep(), r.followLink(entry)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followLink accepts a link that leads outside, as those of a virtual environment do, because the caller did not name it.
+func (r *pathResolver) followLink(entry manifest.Entry) error {
+	if entry.Kind != manifest.Symlink || r.isFollowed[entry.Path] {
+		return nil
+	}
+	r.isFollowed[entry.Path] = true
+	directory, name := manifest.SplitPath(entry.Path)
+	_, err := r.resolvePath(directory, []string{name}, 0)
+	return err
+}
+
+func (r *pathResolver) countStep() error {
+	if r.stepCount++; r.stepCount > maxResolutionSteps {
+		return apierror.New(apierror.LimitExceeded, "resolving the preconditions up to %q visits more than %d entries", r.argument, maxResolutionSteps)
+	}
+	return nil
+}

@@ -1,0 +1,22 @@
+package chunk
+
+import "github.com/klauspost/compress"
+
+const (
+	sampleCount, sampleSize = 8, 1 << 10
+	// Text has about 5 bits of entropy in a byte, and a sample of random bytes 7.8.
+	maxCompressibleBits = 7.5
+)
+
+// EncodeIfCompressible is Encode without the attempt to compress data whose samples all look random.
+func EncodeIfCompressible(destination, data []byte) []byte {
+	if len(data) < sampleCount*sampleSize {
+		return Encode(destination, data)
+	}
+	for index := range sampleCount {
+		if sample := data[index*(len(data)/sampleCount):][:sampleSize]; compress.ShannonEntropyBits(sample) < maxCompressibleBits*sampleSize {
+			return Encode(destination, data)
+		}
+	}
+	return append(append(destination, encodingRaw), data...)
+}

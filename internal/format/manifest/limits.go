@@ -1,0 +1,57 @@
+package manifest
+
+import (
+	"io/fs"
+	"regexp"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// The limits of a workspace.
+const (
+	MaxEntryCount     = 2_000_000
+	MaxWorkspaceBytes = 128 << 30
+	MaxPathBytes      = 4095
+	MaxNameBytes      = 255
+	MaxMessageBytes   = 64 << 10
+)
+
+// The limits of one log entry (I4). A larger delta is staged in batches.
+const (
+	// MaxBatchChanges bounds the changes of one batch.
+	MaxBatchChanges = 1024
+	// MaxBatchBytes bounds the encoded changes of a batch that has more than one.
+	MaxBatchBytes = 512 << 10
+	// MaxBatchesInFlight bounds, since version 2, the distance from a commit's first unstaged batch to the first that may not be sent yet.
+	MaxBatchesInFlight = 4
+	// MaxInlineBytes bounds the encoded inline chunks of one delta. More data goes into packs.
+	MaxInlineBytes = 384 << 10
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@+:/-]*$`)
+
+// ValidateName checks the name of a workspace or tag. kind names it in the error.
+func ValidateName(kind, name string) error {
+	if len(name) > MaxNameBytes {
+		return apierror.New(apierror.LimitExceeded, "%s name has %d bytes, and the limit is %d", kind, len(name), MaxNameBytes)
+	}
+	if !namePattern.MatchString(name) {
+		return apierror.New(apierror.InvalidArgument, "%s name %q must start with a letter, digit or _ and may also contain . @ + : / -", kind, name)
+	}
+	// Callers use names as directory names, so two names must never mean one path.
+	if !fs.ValidPath(name) {
+		return apierror.New(apierror.InvalidArgument, "%s name %q has an empty, . or .. component", kind, name)
+	}
+	return nil
+}
+
+// ValidateTotals checks the size of a whole workspace.
+func ValidateTotals(entryCount, totalBytes int64) error {
+	if entryCount > MaxEntryCount {
+		return apierror.New(apierror.LimitExceeded, "workspace would have %d entries, and the limit is %d", entryCount, MaxEntryCount)
+	}
+	if totalBytes > MaxWorkspaceBytes {
+		return apierror.New(apierror.LimitExceeded, "workspace would have %d bytes, and the limit is %d", totalBytes, int64(MaxWorkspaceBytes))
+	}
+	return nil
+}

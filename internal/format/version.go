@@ -1,0 +1,21 @@
+// Package format holds the versions of the replicated state. Its subpackages define the stored formats.
+package format
+
+// A StateVersion names the commands, rules and records of the replicated state.
+//
+// The log holds the active version, which only rises, and only once every member's build supports the new one.
+// Replicas of two builds therefore stay equal if two rules hold:
+//
+//  1. Apply follows a rule of a version only while that version is active.
+//  2. A sender uses a command or field of a version only after it has seen that version active.
+//     An older replica would ignore the field, or refuse the command and go on.
+type StateVersion = uint32
+
+const (
+	// StateVersion1 is the version of a new log.
+	StateVersion1 StateVersion = 1
+	// StateVersion2 covers every command and field whose comment in proto/ says "Since version 2".
+	StateVersion2 StateVersion = 2
+	// NewestStateVersion is the newest version that this build supports.
+	NewestStateVersion = StateVersion2
+)

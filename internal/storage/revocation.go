@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+const (
+	revocationPollInterval = 100 * time.Millisecond
+	// revocationTimeout bounds the wait for the members. One that is down or cut off follows when it has caught up.
+	revocationTimeout = 2 * time.Second
+)
+
+// revocationList holds the revoked names as of the entry at index, which added the last of them.
+type revocationList struct {
+	index uint64
+	names []string
+}
+
+// loadRevocations enforces the applied revocations, and then publishes them in s.revocations.
+func (s *service) loadRevocations() error {
+	loaded := s.revocations.Load()
+	knownIndex := cmp.Or(loaded, &revocationList{}).index
+	list, err := s.readRevocations(knownIndex)
+	if err == nil && list.index > knownIndex {
+		s.replica.client.GetDenylist().Add(list.names...)
+		s.revocations.CompareAndSwap(loaded, &list) // If a concurrent call published an older list, the next one replaces it.
+	}
+	return err
+}
+
+func (s *service) watchRevocations(ctx context.Context) error {
+	for ticks := time.Tick(revocationPollInterval); ; {
+		_ = s.loadRevocations() // A node that cannot read its state answers nothing.
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+		}
+	}
+}
+
+// readRevocations leaves out the names unless one was added after knownIndex.
+func (s *service) readRevocations(knownIndex uint64) (revocationList, error) {
+	return queryState(s.replica, func(view *state.View) (list revocationList, err error) {
+		list.index, list.names, err = view.ListRevokedNames(s.replica.GetMembership().GetClusterId(), knownIndex)
+		return list, err
+	})
+}
+
+// refuseRevoked leaves RemoveMember to check for itself, because a node may ask about its own removal until that is complete.
+func (s *service) refuseRevoked(next http.Handler) http.Handler {
+	guarded := s.replica.client.GetDenylist().Wrap(next)
+	var isLoaded atomic.Bool
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// A crash takes the state back, so a node that has just caught up may not have seen an old revocation yet.
+		if !isLoaded.Load() && s.replica.Status().IsRecovered && s.loadRevocations() == nil {
+			isLoaded.Store(true)
+		}
+		isRemoval := request.URL.Path == pbconnect.StorageServiceRemoveMemberProcedure
+		if isRemoval && !transport.IsRelayed(request) {
+			next.ServeHTTP(writer, request)
+		} else {
+			guarded.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (s *service) Revoke(ctx context.Context, request *pb.RevokeIdentity) (*pb.RevokeResponse, error) {
+	if err := checkAdministrator(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.checkLeader(); err != nil {
+		return nil, err
+	}
+	if err := s.replica.client.RequireVersion(ctx, format.StateVersion2, "revoking an identity"); err != nil {
+		return nil, err
+	}
+	if err := s.enforceRevocations(ctx, &pb.Command{Operation: &pb.Command_RevokeIdentity{RevokeIdentity: request}}); err != nil {
+		return nil, err
+	}
+	time.Sleep(storageclient.RevocationDelay)
+	return &pb.RevokeResponse{}, nil
+}
+
+// enforceRevocations applies operation, and waits until the members that run enforce every revocation up to it.
+func (s *service) enforceRevocations(ctx context.Context, operation *pb.Command) error {
+	for isDue := true; isDue; {
+		result, err := s.appendOwnCommand(ctx, operation)
+		if err != nil {
+			return err
+		} else if result.GetError() != nil {
+			return apierror.FromProto(result.GetError())
+		}
+		isDue = result.GetInProgress()
+	}
+	list, err := s.readRevocations(math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	var polls sync.WaitGroup
+	for _, member := range s.replica.GetMembership().GetMembers() {
+		polls.Go(func() {
+			for status, err := s.pollMember(ctx, member); err == nil && status.GetRevocationIndex() < list.index; status, err = s.pollMember(ctx, member) {
+				time.Sleep(revocationPollInterval / 4)
+			}
+		})
+	}
+	polls.Wait()
+	return nil
+}

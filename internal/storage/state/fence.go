@@ -1,0 +1,32 @@
+package state
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quillfern/snapws/internal/format"
+)
+
+// A mount names its base by generation number. After a restore, or after members were declared lost, the
+// numbers of lost commits are used again, so P3 cannot be checked for an earlier mount. GlobalRecord.fence_index
+// invalidates all of those at once (I4). Renewals and lease expiry then release their pins.
+
+// FenceHoldings applies the log entry at index, which removed a member that was declared lost.
+func (m *Machine) FenceHoldings(batch *pebble.Batch, index uint64) (err error) {
+	defer catchFailure(&err)
+	t := &transaction{store: store{reader: batch, counts: &m.counts, cache: m.cache}, batch: batch, rowWrites: &m.rowWrites}
+	t.discard()
+	if m.global == nil {
+		m.global = t.getGlobal()
+	}
+	if t.global = m.global; t.isActive(format.StateVersion2) {
+		t.global.Index, t.global.FenceIndex = index, index
+		t.setRecord(makeKey(tableGlobal), t.global)
+		t.flush()
+	}
+	return nil
+}
+
+// isFenced reports whether the session opened a holding before the fence.
+func (t *transaction) isFenced(session string, holdingID []byte) bool {
+	return t.global.FenceIndex > 0 && decodeNumber(t.get(makeHoldingKey(session, holdingID))) <= t.global.FenceIndex
+}

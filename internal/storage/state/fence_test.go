@@ -1,0 +1,43 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func TestRestoredMountIsRefusedBeforeTheFirstTick(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("w", "a=1")
+	mount := c.Open("w", 0)
+	require.NoError(t, c.GetView().VisitRows(func(key, value []byte) error {
+		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
+		require.NoError(t, err)
+		return c.DB.Set(key, adopted, pebble.NoSync)
+	}))
+	c.Restart()
+	checkRefused := func() {
+		require.EqualValues(t, apierror.BaseExpired, c.Apply(mount.NewCommit(statetest.NewDelta("a=2"))).GetError().GetCode())
+	}
+	checkRefused()
+	later := c.Open("w", 0)
+	// The executor has observed an index of the old cluster, and this renewal was delayed past its later mount.
+	renewal := c.Accept(statetest.NewCommand(&pb.RenewSession{ObservedIndex: c.GetIndex() + 1000, LiveIds: [][]byte{mount.ID}}))
+	require.Equal(t, [][]byte{mount.ID}, renewal.GetExpiredMountIds())
+	checkRefused()
+	c.Accept(later.NewCommit(statetest.NewDelta("a=3")))
+}
+
+func TestFenceChangesNothingAtVersion1(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	batch := c.DB.NewIndexedBatch()
+	defer batch.Close()
+	require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()+1))
+	require.True(t, batch.Empty(), "a replica of the first release writes nothing for this entry")
+}

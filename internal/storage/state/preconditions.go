@@ -1,0 +1,127 @@
+package state
+
+import (
+	"strings"
+
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/format/pathglob"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	// maxGlobSteps bounds the paths that the glob preconditions of one commit visit (I4). Beyond it, a glob covers its whole directory.
+	maxGlobSteps = 1 << 16
+	// globCompilationSteps is what compiling a glob counts for.
+	globCompilationSteps = 128
+)
+
+func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
+	remainingSteps := maxGlobSteps
+	for _, precondition := range preconditions {
+		if err := validatePathOrRoot(precondition.Path); err != nil {
+			return err
+		}
+		path := string(precondition.Path)
+		base, err := e.resolveBase(path, precondition.BaseGeneration)
+		if err != nil {
+			return err
+		}
+		changed := e.getForeignTreeGeneration(path)
+		if changed <= base {
+			continue
+		}
+		if precondition.Glob != "" && e.t.isActive(format.StateVersion2) && remainingSteps > 0 {
+			glob, err := pathglob.Compile(precondition.Glob)
+			if err != nil {
+				return err
+			}
+			if remainingSteps = e.checkGlob(path, glob, base, remainingSteps-globCompilationSteps); remainingSteps > 0 {
+				continue
+			}
+		}
+		e.addConflict(path, changed)
+	}
+	return nil
+}
+
+// getForeignTreeGeneration returns the newest generation in which another mount changed path or a descendant of it.
+func (e *editor) getForeignTreeGeneration(path string) uint64 {
+	return max(e.rows.findVersion(path, newestGeneration).getForeignGeneration(e.mount), e.getForeignDescendantGeneration(path))
+}
+
+func (e *editor) getForeignDescendantGeneration(directory string) uint64 {
+	return getForeignSubtreeGeneration(e.t.getSummary(e.workspace, directory), e.mount)
+}
+
+// checkGlob adds a conflict for each match below directory that another mount changed after base, deleted ones included.
+// It returns what is left of remainingSteps. The check is complete only if that is positive.
+func (e *editor) checkGlob(directory string, glob *pathglob.Glob, base uint64, remainingSteps int) int {
+	rows := e.t.openRows(e.workspace)
+	defer rows.close()
+	prefix := manifest.GetPrefix(directory)
+	matchPrefix, enteredChild := prefix+glob.GetLiteralPrefix(), ""
+	for start, hasMore := matchPrefix, true; hasMore; {
+		hasMore = false
+		for path := range rows.scanPaths([]byte(start)) {
+			if remainingSteps--; remainingSteps <= 0 || !strings.HasPrefix(path, matchPrefix) {
+				return remainingSteps
+			}
+			if name, _, isNested := strings.Cut(path[len(prefix):], "/"); isNested && name != enteredChild {
+				if !glob.IsRecursive() || e.getForeignDescendantGeneration(prefix+name) <= base {
+					start, hasMore = prefix+name+"0", true // "0" follows "/", so this skips the subtree.
+					break
+				}
+				enteredChild = name
+			}
+			if glob.Match(path[len(prefix):]) {
+				version, _ := rows.advance(path, newestGeneration)
+				changed := version.getForeignGeneration(e.mount)
+				if version.getKind() == manifest.Directory {
+					changed = max(changed, e.getForeignDescendantGeneration(path))
+				}
+				if changed > base {
+					e.addConflict(path, changed)
+				}
+			}
+		}
+	}
+	return remainingSteps
+}
+
+// recordReplacedDirectories marks the directories that an accepted commit replaces. Their preconditions have refused
+// this commit if another changed them first, and checkReplacedDirectories refuses those that come later.
+func (e *editor) recordReplacedDirectories(preconditions []*pb.Precondition) {
+	for _, precondition := range preconditions {
+		if precondition.ReplacesDirectory && len(precondition.Path) > 0 && e.t.isActive(format.StateVersion2) {
+			summary := e.getSummary(string(precondition.Path))
+			summary.ReplacedGeneration, summary.ReplacedWriter = e.getNextGeneration(), e.mount.Writer
+			if e.stageNumber == 0 && summary.PendingChangeCount > 0 {
+				e.addStageConflict(string(precondition.Path))
+			}
+		}
+	}
+}
+
+// checkReplacedDirectories adds a conflict if another mount has replaced old, or a directory above it, since this mount's generation.
+// The change's own base does not count: a merge raises it without the mount seeing the new directory.
+func (e *editor) checkReplacedDirectories(old manifest.Entry) {
+	if e.mount == nil {
+		return
+	}
+	check := func(directory string, summary *linkedSummary) {
+		isReplacedByOther := summary.ReplacedGeneration > e.getMountBase() && !isOwnCommit(e.mount, summary.ReplacedWriter, summary.ReplacedGeneration)
+		if isReplacedByOther && !summary.isReplacementReported {
+			summary.isReplacementReported = true
+			e.addConflict(directory, summary.ReplacedGeneration)
+		}
+	}
+	if old.Kind == manifest.Directory {
+		check(old.Path, e.getSummary(old.Path))
+	}
+	summary := e.getParentSummary(old.Path)
+	for directory := range manifest.Ancestors(old.Path) {
+		check(directory, summary)
+		summary = summary.parent
+	}
+}

@@ -1,0 +1,204 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A purge erases what only some generations of a workspace had. Since version 2. See journal/purge.md.
+//
+//  1. PurgeWorkspace raises purged_before, below which findGeneration refuses, and starts a PurgeRecord.
+//  2. The leader runs a pass that keeps no unmarked chunk, and proposes FinishPurge. Until then the purge is pending.
+//  3. Each storage node and executor reads the finished purges in order, erases its own files, and reports how far it is.
+//
+// Its invariants:
+//
+//   - Only a base pin keeps a purged generation. The release of the last one starts the purge again.
+//   - Every start raises the compaction epoch, so no pass can write a pack from marks that are older than the start.
+//   - tablePurgeOrder has one key for each record, with its finish_index. The pending ones therefore come first.
+
+// allGenerations is the purged_before of a workspace that was purged as a whole.
+const allGenerations = math.MaxUint64
+
+// minPurgeRecordDuration is how long a purge is recorded at least. A node that is away for longer erases more.
+const minPurgeRecordDuration = 7 * 24 * time.Hour
+
+func (s *store) getPurge(workspaceID []byte) *pb.PurgeRecord {
+	return getRecord[pb.PurgeRecord](s, makeKey(tablePurge, workspaceID))
+}
+
+// getPendingPurgeIndex returns the start_index of the workspace's purge if that is pending, and otherwise 0.
+func (s *store) getPendingPurgeIndex(workspaceID []byte) uint64 {
+	if record := s.getPurge(workspaceID); record.GetFinishIndex() == 0 {
+		return record.GetStartIndex()
+	}
+	return 0
+}
+
+func makePurgeOrderKey(record *pb.PurgeRecord) []byte {
+	return makeKey(tablePurgeOrder, encodeNumber(record.FinishIndex), record.WorkspaceId)
+}
+
+func (t *transaction) savePurge(record *pb.PurgeRecord, finishIndex uint64) {
+	t.delete(makePurgeOrderKey(record))
+	record.FinishIndex = finishIndex
+	t.set(makePurgeOrderKey(record), nil)
+	t.setRecord(makeKey(tablePurge, record.WorkspaceId), record)
+}
+
+func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb.Result, error) {
+	workspace, err := t.findWorkspaceByID(purge.WorkspaceId)
+	limitErr := checkLimit("the number of forks that copied the workspace", len(purge.Copies), MaxListLength)
+	if err := cmp.Or(t.requireVersion2("a purge"), err, limitErr); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(validatePurge(workspace, purge.BeforeGeneration), t.checkUnheld(workspace, purge.BeforeGeneration)); err != nil {
+		return nil, err
+	}
+	for _, copied := range purge.Copies {
+		if t.getWorkspace(copied.WorkspaceId).GetStatus() == statusBuilding {
+			return nil, apierror.New(apierror.Busy, "workspace %q is being forked", workspace.Name)
+		}
+		if other, err := t.findStoredWorkspace(copied.WorkspaceId); err == nil && !bytes.Equal(other.Id, workspace.Id) {
+			t.startErasure(other, nil)
+			t.saveWorkspace(other)
+		}
+	}
+	for _, reference := range workspace.Bases {
+		if base := t.getWorkspace(reference.WorkspaceId); base.Status == statusHidden {
+			base.PurgedBefore = allGenerations // Only its forks have its content, so it is erased when they release it.
+			t.saveWorkspace(base)
+		}
+	}
+	workspace.PurgedBefore = max(workspace.PurgedBefore, purge.BeforeGeneration)
+	t.startErasure(workspace, purge.Copies)
+	if purge.BeforeGeneration != allGenerations {
+		t.saveWorkspace(workspace)
+		return &pb.Result{}, nil
+	}
+	if workspace.Status == statusLive {
+		t.markDeleted(r, workspace) // Its name in tableDeletedName leads a repeat to the record.
+	}
+	t.discardWorkspace(workspace)
+	return &pb.Result{}, nil
+}
+
+func validatePurge(workspace *pb.WorkspaceRecord, before uint64) error {
+	if workspace.Status == statusCheckpoint {
+		return apierror.New(apierror.InvalidArgument, "ID %x is that of a checkpoint", workspace.Id)
+	}
+	if before == 0 || before > workspace.Head && before != allGenerations {
+		return apierror.New(apierror.InvalidArgument, "cannot purge before generation %d: workspace %q has generations 1 to %d",
+			before, workspace.Name, workspace.Head)
+	}
+	return nil
+}
+
+// checkUnheld fails if a mount, checkpoint or tag holds a generation below before. A mount's commits are above the generation that it pins.
+func (s *store) checkUnheld(workspace *pb.WorkspaceRecord, before uint64) error {
+	for generation := range s.scanBackward(makeKey(tablePin, workspace.Id), encodeNumber(before)) {
+		return apierror.New(apierror.Busy, "generation %d of workspace %q is mounted or is being forked", decodeNumber(generation), workspace.Name)
+	}
+	if checkpointID := s.findCheckpointBefore(workspace.Id, before); checkpointID != nil {
+		return apierror.New(apierror.Busy, "checkpoint %x holds a generation of workspace %q: delete it first", checkpointID, workspace.Name)
+	}
+	for name, generation := range s.scan(makeKey(tableTag, workspace.Id), nil) {
+		if decodeNumber(generation) < before {
+			return apierror.New(apierror.Busy, "tag %q holds generation %d of workspace %q: delete it first", name, decodeNumber(generation), workspace.Name)
+		}
+	}
+	return nil
+}
+
+// startErasure makes the workspace's purge pending. The caller saves the workspace.
+func (t *transaction) startErasure(workspace *pb.WorkspaceRecord, copies []*pb.WorkspaceCopy) {
+	record := cmp.Or(t.getPurge(workspace.Id), &pb.PurgeRecord{WorkspaceId: workspace.Id, RootId: workspace.RootId})
+	record.Name, record.BeforeGeneration, record.StartIndex, record.BaseIds = workspace.Name, workspace.PurgedBefore, t.global.Index, nil
+	if len(copies) > 0 {
+		record.Copies = copies
+	}
+	for _, reference := range workspace.Bases {
+		if reference.Generation < t.getWorkspace(reference.WorkspaceId).GetPurgedBefore() {
+			record.BaseIds = append(record.BaseIds, reference.WorkspaceId)
+		}
+	}
+	workspace.CompactionEpoch++
+	t.savePurge(record, 0)
+}
+
+func (t *transaction) finishPurge(finish *pb.FinishPurge) (*pb.Result, error) {
+	record := t.getPurge(finish.WorkspaceId)
+	if record == nil || record.FinishIndex != 0 || record.StartIndex != finish.StartIndex || t.getWorkspace(finish.WorkspaceId).GetStatus() == statusPurging {
+		return &pb.Result{}, nil
+	}
+	record.FinishClock, t.global.PurgeIndex = t.global.Clock, t.global.Index
+	t.savePurge(record, t.global.Index)
+	t.startTimer(timerPurgeRecord, t.global.Clock, record.WorkspaceId, encodeNumber(record.FinishIndex))
+	return &pb.Result{}, nil
+}
+
+// prunePurge removes a record that has not started again since finishIndex, unless forks still keep its workspace.
+func (t *transaction) prunePurge(workspaceID []byte, finishIndex uint64) {
+	record := t.getPurge(workspaceID)
+	if record.GetFinishIndex() != finishIndex {
+		return
+	}
+	workspace := t.getWorkspace(workspaceID)
+	if workspace.GetStatus() == statusHidden {
+		t.startTimer(timerPurgeRecord, t.global.Clock, workspaceID, encodeNumber(finishIndex))
+		return
+	} else if workspace == nil {
+		t.removeDeletedName(&pb.WorkspaceRecord{Id: workspaceID, Name: record.Name})
+	}
+	t.delete(makePurgeOrderKey(record))
+	t.delete(makeKey(tablePurge, workspaceID))
+	t.global.PrunedPurgeIndex = max(t.global.PrunedPurgeIndex, finishIndex)
+}
+
+// dropUploads skips a layout that has entered the catalog meanwhile.
+func (t *transaction) dropUploads(drop *pb.DropUploads) (*pb.Result, error) {
+	if err := cmp.Or(t.requireVersion2("dropping uploads"), checkLimit("the number of layouts", len(drop.Layouts), MaxListLength)); err != nil {
+		return nil, err
+	}
+	for _, layout := range drop.Layouts {
+		if err := cmp.Or(validateID("pack_id", layout.PackId), validateID("layout_id", layout.LayoutId)); err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(t.getPack(layout.PackId).GetPack().GetLayoutId(), layout.LayoutId) {
+			t.dropLayout(layout.LayoutId)
+		}
+	}
+	return &pb.Result{}, nil
+}
+
+// encodeResult leaves out the generation's message, so that purging the generation erases its only copy.
+func (t *transaction) encodeResult(result *pb.Result) []byte {
+	if info := result.Generation; info != nil && t.isActive(format.StateVersion2) {
+		defer func(message string) { info.Message = message }(info.Message)
+		info.Message = ""
+	}
+	return encodeRecord(result)
+}
+
+// decodeResult is the inverse of encodeResult while the generation is retained.
+func (s *store) decodeResult(encoded []byte) *pb.Result {
+	result := decodeRecord[pb.Result](encoded)
+	if info, workspace := result.Generation, result.Workspace; info != nil && info.Message == "" && workspace != nil {
+		if info.Generation >= s.getWorkspace(workspace.Id).GetPurgedBefore() {
+			info.Message = s.getGeneration(&pb.WorkspaceRecord{Id: workspace.Id}, info.Generation).GetInfo().GetMessage()
+		}
+	}
+	return result
+}
+
+// hasErased reports whether progress, which may be nil, covers a purge.
+func hasErased(progress *pb.ErasureProgress, record *pb.PurgeRecord) bool {
+	return record.FinishIndex != 0 && record.FinishIndex <= progress.GetIndex() && !slices.Contains(progress.PendingIndexes, record.FinishIndex)
+}

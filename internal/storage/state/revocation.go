@@ -1,0 +1,91 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// An identity is revoked by name, for good. The keys include the cluster's ID, because
+// a cluster that is restored from a backup has another CA, whose names are other identities.
+
+func makeRevocationKey(clusterID, name string) []byte {
+	return makeKey(tableRevocation, []byte(clusterID), separator, []byte(name))
+}
+
+func (t *transaction) isRevoked(name string) bool {
+	return t.global.HasRevocations && t.get(makeRevocationKey(t.membership.GetClusterId(), name)) != nil
+}
+
+func (t *transaction) addRevocation(name string) {
+	if !t.isRevoked(name) {
+		t.set(makeRevocationKey(t.membership.GetClusterId(), name), nil)
+		t.global.HasRevocations = true
+		t.set(makeKey(tableRevocation, []byte(t.membership.GetClusterId())), encodeNumber(t.global.Index))
+	}
+}
+
+func (t *transaction) listMemberNames() (names []string) {
+	for _, member := range t.membership.GetMembers() {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+// revokeIdentity also releases the session's mounts and stages, and then forgets the session.
+func (t *transaction) revokeIdentity(revocation *pb.RevokeIdentity) (*pb.Result, error) {
+	name := revocation.Name
+	if !t.isActive(format.StateVersion2) {
+		return nil, apierror.New(apierror.InvalidArgument, "revoking an identity needs format version %d", format.StateVersion2)
+	}
+	if err := manifest.ValidateName("node", name); err != nil {
+		return nil, err
+	}
+	if slices.Contains(t.listMemberNames(), name) {
+		return nil, apierror.New(apierror.InvalidArgument, "%q is a member of the storage cluster; use cluster remove, which also revokes it", name)
+	}
+	t.addRevocation(name)
+	session, budget := t.getSession(name), workBudget(maxReleasesPerEntry)
+	session.RenewedClock = -maxDuration - 1 // If the sender stops, ticks release the rest.
+	if !t.expireSession(name, session, &budget) {
+		return &pb.Result{InProgress: true}, nil
+	}
+	t.delete(makeKey(tableSession, []byte(name)))
+	t.delete(makeKey(tableAcknowledgement, []byte(name)))
+	return &pb.Result{}, nil
+}
+
+// revokeRemovedMembers revokes the names that have left the membership since the last call, whichever way they were removed.
+func (t *transaction) revokeRemovedMembers() {
+	if !t.isActive(format.StateVersion2) {
+		return
+	}
+	key, names := makeKey(tableMemberNames, []byte(t.membership.GetClusterId())), t.listMemberNames()
+	previous, current := t.get(key), []byte(strings.Join(names, " "))
+	if bytes.Equal(previous, current) {
+		return
+	}
+	for name := range strings.FieldsSeq(string(previous)) {
+		if !slices.Contains(names, name) {
+			t.addRevocation(name)
+		}
+	}
+	t.set(key, current)
+}
+
+// ListRevokedNames returns the log index of the cluster's last revocation and, if that is above knownIndex, all revoked names.
+func (v *View) ListRevokedNames(clusterID string, knownIndex uint64) (index uint64, names []string, err error) {
+	defer catchFailure(&err)
+	if index = decodeNumber(v.get(makeKey(tableRevocation, []byte(clusterID)))); index <= knownIndex {
+		return index, nil, nil
+	}
+	for name := range v.scan(makeRevocationKey(clusterID, ""), nil) {
+		names = append(names, string(name))
+	}
+	return index, names, nil
+}

@@ -1,0 +1,258 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// forkMessageFormat is the message of a fork's generation 1. For a fork of version 1, nothing else names its source.
+const forkMessageFormat = "fork of %s at generation %d"
+
+// PlanPurge does the scans that the log entry of a purge must not do (I4).
+func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) {
+	defer catchFailure(&err)
+	before := request.GetBeforeGeneration()
+	workspace, err := v.findWorkspace(request.GetWorkspace())
+	if request.GetDelete() {
+		before = allGenerations
+	}
+	if deletedID := v.get(makeKey(tableDeletedName, []byte(request.GetWorkspace()))); err != nil && request.GetDelete() && deletedID != nil {
+		if workspace = v.getWorkspace(deletedID); workspace.GetStatus() != statusDeleted {
+			return &pb.PurgePlan{WorkspaceId: deletedID}, nil
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	if before == allGenerations && !request.GetDelete() {
+		return nil, apierror.New(apierror.InvalidArgument, "workspace %q has no generation %d", workspace.Name, before)
+	}
+	if err := validatePurge(workspace, before); err != nil {
+		return nil, err
+	}
+	plan := &pb.PurgePlan{WorkspaceId: workspace.Id}
+	if before <= workspace.PurgedBefore && v.getPurge(workspace.Id) != nil {
+		return plan, nil
+	}
+	for generation := range v.scan(makeKey(tableGeneration, workspace.Id), encodeNumber(workspace.PurgedBefore)) {
+		if decodeNumber(generation) >= before {
+			break
+		}
+		plan.GenerationCount++
+	}
+	plan.Operation = &pb.PurgeWorkspace{WorkspaceId: workspace.Id, BeforeGeneration: before, Copies: v.listCopies(workspace, before)}
+	return plan, nil
+}
+
+// listCopies returns the forks that copied from source or from such a fork, and the workspaces that share a pack with it.
+func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*pb.WorkspaceCopy) {
+	// forks is indexed by the ID of a copied layer. Each element has the fork's ID and the layer's generation.
+	forks := map[string][]*pb.BaseReference{}
+	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
+		other := decodeRecord[pb.WorkspaceRecord](value)
+		for _, layer := range slices.Concat(other.CopiedLayers, v.findVersion1Source(other, source)) {
+			forks[string(layer.WorkspaceId)] = append(forks[string(layer.WorkspaceId)], &pb.BaseReference{WorkspaceId: other.Id, Generation: layer.Generation})
+		}
+	}
+	isOfPurged := map[string]bool{}
+	var visitForks func(workspaceID string, before uint64)
+	visitForks = func(workspaceID string, before uint64) {
+		for _, fork := range forks[workspaceID] {
+			forkID, isPurged := string(fork.WorkspaceId), fork.Generation < before
+			if wasPurged, isVisited := isOfPurged[forkID]; !isVisited || isPurged && !wasPurged {
+				if isOfPurged[forkID] = isPurged; isPurged {
+					visitForks(forkID, allGenerations)
+				} else {
+					visitForks(forkID, 0)
+				}
+			}
+		}
+	}
+	for _, workspaceID := range v.listPackSharers(source.Id) {
+		isOfPurged[workspaceID] = false
+	}
+	visitForks(string(source.Id), before)
+	delete(isOfPurged, string(source.Id))
+	for _, workspaceID := range slices.Sorted(maps.Keys(isOfPurged)) {
+		copies = append(copies, &pb.WorkspaceCopy{WorkspaceId: []byte(workspaceID), IsOfPurgedGeneration: isOfPurged[workspaceID]})
+	}
+	return copies
+}
+
+// findVersion1Source returns the generation of source that fork copied under version 1, or nothing.
+func (v *View) findVersion1Source(fork, source *pb.WorkspaceRecord) []*pb.BaseReference {
+	if len(fork.RootId) > 0 {
+		return nil
+	}
+	first, name, generation := v.getGeneration(fork, 1).GetInfo(), "", uint64(0)
+	if _, err := fmt.Sscanf(first.GetMessage(), forkMessageFormat, &name, &generation); err != nil || name != source.Name || generation > source.Head {
+		return nil
+	}
+	if copied := v.getGeneration(source, generation); copied != nil && !bytes.Equal(copied.Info.Digest, first.Digest) {
+		return nil // It was another workspace of that name.
+	}
+	return []*pb.BaseReference{{WorkspaceId: source.Id, Generation: generation}}
+}
+
+func (v *View) listPackSharers(workspaceID []byte) (workspaceIDs []string) {
+	isShared := map[id.Pack]bool{}
+	for packID := range v.scan(makeKey(tablePackReference, workspaceID), nil) {
+		if v.getPack(packID).ReferenceCount > 1 {
+			isShared[id.Pack(packID)] = true
+		}
+	}
+	if len(isShared) == 0 {
+		return nil
+	}
+	for suffix := range v.scan(makeKey(tablePackReference), nil) {
+		if isShared[id.Pack(suffix[id.Size:])] {
+			workspaceIDs = append(workspaceIDs, string(suffix[:id.Size]))
+		}
+	}
+	return workspaceIDs
+}
+
+// ContentHolders is what the state says about who may still hold purged content.
+type ContentHolders struct {
+	Forks, Executors []string
+	// StorageIndex is the finish_index that a storage node must have erased. No node has while a purge is pending.
+	StorageIndex uint64
+}
+
+// ListContentHolders covers the purge of a workspace, and those that it has started in its bases and copies.
+func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, err error) {
+	defer catchFailure(&err)
+	main := v.getPurge(workspaceID)
+	if main == nil {
+		return holders, apierror.New(apierror.NotFound, "no purge of the workspace with ID %.16x is recorded", workspaceID)
+	}
+	records, relatedIDs := []*pb.PurgeRecord{main}, main.BaseIds
+	for _, copied := range main.Copies {
+		relatedIDs = append(relatedIDs, copied.WorkspaceId)
+	}
+	for _, relatedID := range relatedIDs {
+		if record := v.getPurge(relatedID); record != nil {
+			records = append(records, record)
+		}
+	}
+	for _, record := range records {
+		holders.StorageIndex = max(holders.StorageIndex, cmp.Or(record.FinishIndex, allGenerations))
+	}
+	for name, value := range v.scan(makeKey(tableSession), nil) {
+		session := decodeRecord[pb.SessionRecord](value)
+		isRevokedOrRestored := session.RenewedClock < -maxDuration
+		if !isRevokedOrRestored && slices.ContainsFunc(records, func(record *pb.PurgeRecord) bool { return !hasErased(session.Erasure, record) }) {
+			holders.Executors = append(holders.Executors, string(name))
+		}
+	}
+	holders.Forks = v.listHoldingForks(main)
+	return holders, nil
+}
+
+// listHoldingForks leaves out hidden workspaces, because the forks that keep them have their bases too.
+func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
+	addName := func(workspace *pb.WorkspaceRecord) {
+		if workspace.Status != statusHidden {
+			names = append(names, cmp.Or(workspace.Name, id.Workspace(workspace.Id).String()))
+		}
+	}
+	// heldBefore has the workspaces whose generations below a number have the content, and are bases.
+	heldBefore := map[string]uint64{}
+	if workspace := v.getWorkspace(record.WorkspaceId); workspace != nil {
+		if workspace.BasePinCount > 0 {
+			heldBefore[string(workspace.Id)] = record.BeforeGeneration
+		}
+		if v.hidesPurgedRows(workspace, record) {
+			addName(workspace)
+		}
+	}
+	for _, copied := range record.Copies {
+		if fork := v.getWorkspace(copied.WorkspaceId); fork != nil && copied.IsOfPurgedGeneration {
+			if heldBefore[string(fork.Id)] = fork.PurgedBefore; fork.PurgedBefore <= 1 {
+				heldBefore[string(fork.Id)] = allGenerations
+				addName(fork)
+			}
+		}
+	}
+	if len(heldBefore) > 0 {
+		for _, value := range v.scan(makeKey(tableWorkspace), nil) {
+			fork := decodeRecord[pb.WorkspaceRecord](value)
+			if slices.ContainsFunc(fork.Bases, func(base *pb.BaseReference) bool { return base.Generation < heldBefore[string(base.WorkspaceId)] }) {
+				addName(fork)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// hidesPurgedRows reports whether a fork's purged generations had content that stays in a base which only forks can read.
+func (v *View) hidesPurgedRows(fork *pb.WorkspaceRecord, record *pb.PurgeRecord) bool {
+	if len(record.BaseIds) == 0 || fork.PurgedBefore > fork.Head {
+		return false
+	}
+	rows := v.openRows(fork)
+	defer rows.close()
+	for path := range rows.scanUpperPaths(nil, 1) {
+		own, _ := rows.layerReader.advance(path, fork.PurgedBefore)
+		inherited := rows.findInherited(path).GetEntry().GetChunks()
+		if own.RowRecord != nil && len(inherited) > 0 && !bytes.Equal(inherited, own.GetEntry().GetChunks()) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListPendingPurges returns the first purges that need FinishPurge.
+func (v *View) ListPendingPurges() (records []*pb.PurgeRecord, err error) {
+	defer catchFailure(&err)
+	for workspaceID := range v.scan(makeKey(tablePurgeOrder, encodeNumber(0)), nil) {
+		if records = append(records, v.getPurge(workspaceID)); len(records) == maxPageLength {
+			break
+		}
+	}
+	return records, nil
+}
+
+// ListPurges returns one page of the finished purges. The view must have applied after_index, if its log has that entry.
+func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesResponse, err error) {
+	defer catchFailure(&err)
+	global, afterIndex := v.getGlobal(), request.GetAfterIndex()
+	response := &pb.ListPurgesResponse{LastIndex: global.PurgeIndex, IsIncomplete: afterIndex < global.PrunedPurgeIndex || afterIndex > global.PurgeIndex}
+	if response.IsIncomplete || afterIndex == global.PurgeIndex {
+		return response, nil
+	}
+	for suffix := range v.scan(makeKey(tablePurgeOrder), encodeNumber(afterIndex+1)) {
+		record := v.getPurge(suffix[8:])
+		record.Copies, record.BaseIds = nil, nil
+		if response.Purges = append(response.Purges, record); len(response.Purges) == maxPageLength {
+			response.LastIndex = record.FinishIndex
+			break
+		}
+	}
+	return response, nil
+}
+
+// ListPurgedKeyRanges returns the ranges of the database in which deleted values of these purges can be.
+// It includes all inline chunks, because nothing records which deleted checkpoints and forks had copies of them.
+func ListPurgedKeyRanges(purges *pb.ListPurgesResponse) (ranges [][2][]byte) {
+	prefixes := [][]byte{makeKey(tableInlineChunk), makeKey(tableBatch)}
+	for _, record := range purges.GetPurges() {
+		for _, table := range []table{tableRow, tableSummary, tableGeneration, tableChangeList} {
+			prefixes = append(prefixes, makeKey(table, record.WorkspaceId))
+		}
+	}
+	if purges.GetIsIncomplete() {
+		prefixes = [][]byte{{keyPrefix}}
+	}
+	for _, prefix := range prefixes {
+		ranges = append(ranges, [2][]byte{prefix, getPrefixEnd(prefix)})
+	}
+	return ranges
+}

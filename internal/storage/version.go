@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// runVersionGate raises the format version once this node leads and every member supports it.
+// Members cannot announce their builds through the log, because an older one would refuse that command.
+func (s *service) runVersionGate(ctx context.Context) error {
+	for delay := time.Duration(0); s.replica.getGlobal().GetFormatVersion() < format.NewestStateVersion; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(delay):
+		}
+		if delay = leadershipCheckInterval / 4; s.replica.Status().IsLeader {
+			if err := s.raiseFormatVersion(ctx); err != nil {
+				slog.Debug("the format version stays", "error", err)
+				delay = tickInterval
+			}
+			s.hasPolledVersions.Store(true)
+		}
+	}
+	s.hasPolledVersions.Store(true)
+	return nil
+}
+
+func (s *service) raiseFormatVersion(ctx context.Context) error {
+	raise := &pb.RaiseFormatVersion{Version: format.NewestStateVersion, DigestKey: manifest.NewDigestKey()[:]}
+	var polls errgroup.Group
+	for _, member := range s.replica.GetMembership().GetMembers() {
+		raise.PolledMemberIds = append(raise.PolledMemberIds, member.GetId())
+		polls.Go(func() error { return s.checkMember(ctx, member) })
+	}
+	if err := polls.Wait(); err != nil {
+		return err
+	}
+	result, err := s.appendOwnCommand(ctx, &pb.Command{Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
+	if err != nil {
+		return err
+	} else if result.GetError() != nil {
+		return fmt.Errorf("the log refused format version %d: %s", raise.GetVersion(), result.GetError().GetMessage())
+	}
+	slog.Info("every storage node supports the new format version, which is now active", "version", raise.GetVersion())
+	// A build of version 1 applies the raise as an unknown command and goes on, but stops at a state check.
+	return s.replica.ProposeStateCheck(ctx)
+}
+
+// isActive reports whether this node has applied the entry that activates version.
+func (r *replica) isActive(version format.StateVersion) bool {
+	return r.getGlobal().GetFormatVersion() >= version
+}
+
+// refuseOlderBuilds keeps a member that was downgraded from recovering (I8), so it never votes or answers by outdated rules.
+func (s *service) refuseOlderBuilds(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if supported := transport.GetSupportedVersion(request); supported < format.NewestStateVersion {
+			if active := s.replica.getGlobal().GetFormatVersion(); supported < active {
+				http.Error(writer, fmt.Sprintf("format version %d is active, and the sender supports only version %d; upgrade it", active, supported), http.StatusForbidden)
+				return
+			}
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

@@ -1,0 +1,83 @@
+package storage
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// changeNotifier wakes the polls of a workspace when a command of this leader has changed it.
+type changeNotifier struct {
+	mutex sync.Mutex
+	// subscriptions is by workspace ID, and has only the workspaces that are being polled.
+	subscriptions map[string]*subscription
+}
+
+type subscription struct {
+	changed   chan struct{}
+	pollCount int
+}
+
+// subscribe returns a channel that the next notify of the workspace closes.
+func (n *changeNotifier) subscribe(workspaceID []byte) (changed <-chan struct{}, unsubscribe func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.subscriptions == nil {
+		n.subscriptions = map[string]*subscription{}
+	}
+	key := string(workspaceID)
+	current := n.subscriptions[key]
+	if current == nil {
+		current = &subscription{changed: make(chan struct{})}
+		n.subscriptions[key] = current
+	}
+	current.pollCount++
+	return current.changed, func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		if current.pollCount--; current.pollCount == 0 && n.subscriptions[key] == current {
+			delete(n.subscriptions, key)
+		}
+	}
+}
+
+// notify ignores a result that cannot have made a generation or deleted a workspace.
+func (n *changeNotifier) notify(command *pb.Command, result *pb.Result) {
+	if result.GetWorkspace() == nil || command.GetCommit() == nil && !result.GetWorkspace().GetDeleted() {
+		return
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	key := string(result.GetWorkspace().GetId())
+	if current := n.subscriptions[key]; current != nil {
+		close(current.changed)
+		delete(n.subscriptions, key)
+	}
+}
+
+// PollChanges runs on the leader, because a follower learns of a commit only with the next entry or heartbeat.
+// Applied generations are final, so only an empty answer needs a read barrier, which covers the commits of earlier leaders.
+func (s *service) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	if err := s.checkLeader(); err != nil {
+		return nil, err
+	}
+	changed, unsubscribe := s.changes.subscribe(request.GetWorkspaceId())
+	defer unsubscribe()
+	for _, minIndex := range []uint64{1, 0} {
+		response, err := answerRead(ctx, s.replica, minIndex, request, (*state.View).ReadChanges)
+		if len(response.GetGenerations()) > 0 || err != nil && minIndex == 0 {
+			return response, err
+		}
+	}
+	select {
+	case <-changed:
+		return answerRead(ctx, s.replica, 1, request, (*state.View).ReadChanges)
+	case <-time.After(storageclient.ChangePollPeriod):
+	case <-ctx.Done():
+	}
+	return &pb.PollChangesResponse{}, nil
+}

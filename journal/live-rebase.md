@@ -1,0 +1,77 @@
+# Live rebase and the freezer
+
+An agent's shell has its working directory in the mount, so a rebase, which replaces the mount, was always `busy`. A database that was being written could be saved only
+as it happened to be read, and usually not at all, because its chunks changed between the capture and the upload.
+
+## The freezer
+
+Both need the run to stand still. `SIGSTOP` is visible to parents and shells, and races with `fork`. The cgroup freezer has neither problem.
+The kernel's documentation and `kernel/cgroup/freezer.c` gave three rules:
+
+- Version 2 reports a cgroup with descendants as frozen when either its own tasks or all descendants are. So every descendant and thread is checked.
+- A freeze is one bit, not a count. Two mounts of one run could thaw each other, so a freeze holds `flock` on the control file, and restores the bit that it found.
+- Version 1 has no notification, so both versions poll, from 20 us. A freeze of a sleeping shell takes 0.2 to 1 ms.
+
+The executor needs five files of this interface, and so uses no cgroup library. A process that waits for missing content does not stop, and gives `busy` after 1 s on both versions.
+
+A capture holds hashes and reads data later. Keeping the run frozen until the upload ends would tie it to the network, so the changed chunks are copied to a temporary file:
+first without the freeze, and then only what has changed since. Chunks that are saved already are read from the cache or storage.
+
+## Commit state
+
+The mount keeps its pin, and the rebase is stored as saved paths with a floor for their base generation. Commits, checkpoints and recovery then need no second kind of base.
+Storage judged three things by the pinned generation: replaced directories, stale build outputs, and `base_generation`. After a live rebase those would have conflicted
+or been omitted forever, so a commit names its `rebased_generation`.
+
+Nothing pins that generation, and a merge needs it as the common ancestor. Copying each incoming file into the mount store would sync it twice, so the cache holds a view of it.
+
+## Changing the files
+
+| option | why not |
+| --- | --- |
+| write the files while the run is frozen | The freeze grows with the bytes, and a full disk leaves a mixture. |
+| stage them in a directory of the mount | The run sees it, and `git add -A` takes it. |
+| rename them into the upper directory | The overlay has cached the old names. |
+| `O_TMPFILE` and `linkat` | Does not survive a crash, and Linux 6.1 lacks it on overlays. |
+
+So they are staged beside the upper directory. During the freeze that one directory moves into it, under a random name that the overlay has never looked up, and
+each file is renamed through the overlay. The kernel's documentation leaves changes under a mounted overlay undefined; this is the smallest one, and all that the run can see goes through the overlay.
+
+The journal's name is its state, and it is on the file system of the files, so one `rename` orders it against the run's later writes with no `fsync` in the freeze.
+
+## Size limit
+
+The limit rises by what a rebase adds, less what it replaces, so the run's remaining room stays the same. A volume is only up to twice its limit, and growing a mounted ext4
+needs `CAP_SYS_RESOURCE`, which containers lack. A mount with a cgroup therefore takes a volume of the default size. Its inodes are then bounded by refusing it blocks.
+
+## Speed
+
+The target is twice a warm mount for 20 files in LARGE. These are medians in ms with 80,000 files, on 32 cores at a load of 25 to 55.
+
+| design | live rebase | frozen | mount |
+| --- | --- | --- | --- |
+| first: `fsync` of each staged file, and a whole capture during the freeze; the mount gains 40 files a round | 47 | 14.4 | 8.9 |
+| the same with one `syncfs` | 46 | 13.1 | 8.4 |
+| the sync follows the reply, and the freeze examines only the affected paths; the same mount | 21 | 5.9 | 7.8 |
+| the same, first rebase of a mount | 17.7 | 8.0 | 7.8 |
+| and directories are copied up before the freeze | 18.0 | 4.6 | 8.8 |
+
+By the trace, the sync was 8 ms, and the second capture 8 ms. A volume is an ext4 in ordered mode, so starting the writeback is enough before the renames.
+Any other file system still syncs first. Copying up early gained nothing in total, and stays because it shortens the freeze.
+
+**The target is missed** for a client that is already connected: see [the measurements](../docs/long-runs.md#measurements). What remains, in ms:
+
+| read the head | plan | copy up about 45 directories, beside writing the files | freeze | check the paths and their users | rename |
+| --- | --- | --- | --- | --- | --- |
+| 2.4 | 1.7 | 5 | 0.9 | 2.5 | 1.4 |
+
+A mount stacks one cached layer, whereas a live rebase must create every directory above each file in the upper directory. Spreading those copy-ups over threads gained about 0.5 ms.
+
+## What the tests found
+
+A property test gives a live and a plain rebase the same random edits, and compares every verdict and all content.
+
+- A rebase that changed no file had no journal, and a deferred write of its state. A kill right after the reply undid it.
+- A directory that the run had replaced by one of equal content stayed replaced after upstream's files came into it, and caused a false conflict.
+
+In the ten-minute run of 150 runs, a commit became visible after 44 ms at the median and 269 ms at p99 while the machine had a load of 110 to 340. On the idle machine it took 11 and 17 ms.

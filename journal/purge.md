@@ -1,0 +1,52 @@
+# Purges, usage and size limits
+
+## Problem
+
+Nothing could be erased before the retention ended, and expiry would not have erased it either. A search for a committed marker finds it in six kinds of file:
+packs and shards, the Raft log, the state's tables, a set-aside `raft.corrupt`, executors' segments, and their mount stores, which hold a pending commit's inline chunks.
+Collection keeps a pack that is 85% live, Pebble keeps a deleted value until a compaction happens to reach it, and a cache keeps dead chunks until they are half of a segment.
+
+## Design
+
+A key per generation, erased instead of the data, was not built: generations share chunks, existing data has no key, and the cache must be plain for EROFS.
+So each holder erases its own files, and says how far it is. `state/purge.go` has the three steps and their invariants.
+
+| question | options | choice |
+| --- | --- | --- |
+| unreadable at once | Delete the generation records; one number in the workspace. | The number. It is one bounded entry for any history, and a fork's base can stay stored below it. |
+| who must answer | The tracker's holders, which are soft state; a record per executor and workspace, which adds a write to each mount and lacks older caches; every session. | Every session. The price is that executors which are gone stay listed until they are revoked. |
+| how executors hear | The lease renewal, which takes up to a minute; a push to the peer port, which may be off; a poll. | A poll every 4 s on average, answered from the cached global record. |
+| an executor's progress | One index; an index and the purges that still wait. | The second. With one index, a mount that shares a segment with one purge would keep its executor in every later one. |
+| forks that copied | Ignore them; rewrite their packs too. | Rewrite. A fork of version 1 copies all inline chunks and shares all packs, so it held a secret that its source had deleted before the fork. |
+| stored results | Scan all results; store them without the commit message. | Without. A replay reads the message from the generation. |
+
+### Pebble
+
+`Flush` and `Compact` are not enough, as Pebble's source shows; `TestEraserRemovesADeletedValueFromEveryFile` has a case for each reason.
+A manual compaction does not rewrite a table of the last level unless something above overlaps it, and a value gets there beside its tombstone if any snapshot was open.
+Write-ahead logs are recycled, up to 33 for the Raft log, and keep their old bytes. A replaced table stays while an iterator uses it.
+
+The eraser waits for older snapshots, and writes a range key deletion over each range. That changes nothing, and overlaps every table. Point tombstones at the ends of a range
+would be elided before they reach the last level, and writing the live rows again would need the apply lock. Turning recycling off would cost every commit,
+and reopening the log would stall it, so the file system under Pebble replaces only the logs that existed at the purge.
+
+All inline chunks are compacted, not only the workspace's: a deleted checkpoint had its own ID, and nothing records it. That cost grows with the cluster, and was not measured at scale.
+
+### Uploads that no commit named
+
+A refused commit or an early upload leaves packs for ten minutes. Waiting for those breaks the promised minute, and raising the upload horizon cancels every upload in the cluster.
+The first version dropped every such file after 20 s. A request starts again only four times, so regular purges could have failed any import over a slow link.
+An upload now names its workspace in a header, which the node keeps in memory, and only those of the purged workspace or of no known one are dropped.
+
+### Not built
+
+A base keeps its whole generation. Marking only the rows that some fork still shows would let a fork erase an inherited file, but it costs forks times rows, and breaks the rule
+that every row of a layer has its chunks. The fork is named in `remaining` instead.
+
+## Usage
+
+`stored_bytes` is a counter in the workspace's record. Summing on each call would read every pack record and up to 8 MiB of inline chunks per workspace.
+The counter costs one point lookup per inline chunk, 8 reads in place of 7 for a one-file commit, because a chunk can be sent twice. The compaction debt needs no lookup, but counts such a chunk twice.
+An older workspace's counter lacks a constant, as its keyed sum does, so the same entry completes both, and until then it is summed. `usage` of 15,000 workspaces takes 0.20 to 0.24 s.
+
+The limit is not a path rule, because a client of the last release replaces all rules and would remove it.

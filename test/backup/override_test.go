@@ -1,0 +1,113 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// declareLost ends all storage nodes but the first, and continues with that one.
+func declareLost(t *testing.T, cluster *testcluster.Cluster) {
+	survivor := cluster.Storage[0]
+	arguments := []string{"cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory}
+	for _, node := range cluster.Storage[1:] {
+		node.Kill()
+		arguments = append(arguments, node.Name)
+	}
+	testcluster.RunTool(t, cluster.Binary, arguments...)
+	survivor.Restart()
+}
+
+func writeAndCommit(t *testing.T, executor *testcluster.Node, mount client.Mount, content string) error {
+	require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "file"), []byte(content), 0o644))
+	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
+	return err
+}
+
+func TestMountFromBeforeAnOverrideCannotOverwriteACommit(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		t.Parallel()
+		cluster := testcluster.Start(t, testcluster.Config{Backend: backend})
+		cluster.Create("ws", "")
+		old, other, survivor := cluster.Executors[0], cluster.Executors[1], cluster.Storage[0]
+		mounts := []client.Mount{cluster.Mount(old, "ws", client.MountOptions{})}
+		survivor.Restart() // It has caught up, so its log has that mount.
+		survivor.Kill()
+		require.NoError(t, writeAndCommit(t, old, mounts[0], "lost"))
+		for range 100 { // The lost entries outnumber the later ones.
+			require.NoError(t, old.Client.Unmount(t.Context(), cluster.Mount(old, "ws", client.MountOptions{}).Path, client.UnmountOptions{}))
+		}
+		mounts = append(mounts, cluster.Mount(old, "ws", client.MountOptions{}))
+		declareLost(t, cluster)
+
+		generation, err := commitFile(t.Context(), other.Client, "ws", "file", []byte("acknowledged"))
+		require.NoError(t, err)
+		require.EqualValues(t, 2, generation)
+		for _, mount := range mounts {
+			require.ErrorIs(t, writeAndCommit(t, old, mount, "stale"), client.ErrBaseExpired)
+			_, err = old.Client.Commit(t.Context(), mount.Path, client.CommitOptions{Merge: client.MergeText})
+			require.ErrorIs(t, err, client.ErrBaseExpired)
+			_, err = old.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{})
+			require.ErrorIs(t, err, client.ErrConflict)
+			fork := "fork" + filepath.Base(mount.Path)
+			_, err = old.Client.Commit(t.Context(), mount.Path, client.CommitOptions{ToFork: fork})
+			require.NoError(t, err)
+			checkFile(t, cluster.Mount(other, fork, client.MountOptions{}), "stale")
+		}
+		current := cluster.Mount(old, "ws", client.MountOptions{})
+		checkFile(t, current, "acknowledged")
+		require.NoError(t, writeAndCommit(t, old, current, "later"))
+	})
+}
+
+func checkFile(t *testing.T, mount client.Mount, expected string) {
+	actual, err := os.ReadFile(filepath.Join(mount.Path, "file"))
+	require.NoError(t, err)
+	require.Equal(t, expected, string(actual))
+}
+
+func TestLostPacksBlockNoProcedure(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1, StorageFlags: []string{"--retention=0s"}})
+	executor, earlier, later := cluster.Executors[0].Client, t.TempDir(), t.TempDir()
+	cluster.Create("ws", "")
+	replacePack(t, cluster) // It is coded, so one node cannot rebuild it.
+	createBackup(t, cluster, earlier)
+	cluster.Storage[0].Restart()
+	declareLost(t, cluster)
+
+	_, err := executor.Collect(t.Context(), "")
+	require.NoError(t, err)
+	process, err := cluster.Dev.CreateJoiningNode()
+	require.NoError(t, err)
+	joiner := cluster.AddNode(process)
+	joiner.Start()
+	output, exitCode := cluster.RunCLI(cluster.Executors[0], "cluster", "add",
+		"--identity-dir", joiner.IdentityDirectory, "--timeout", testcluster.WaitTimeout.String())
+	require.Zero(t, exitCode, output)
+
+	summary := createBackup(t, cluster, later)
+	require.Len(t, summary.LostPacks, 1)
+	restored := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: later, BackupName: summary.Name})
+	for _, damaged := range []*client.Client{executor, restored.Executors[0].Client} {
+		problems, err := damaged.Verify(t.Context(), "")
+		require.NoError(t, err)
+		require.NotEmpty(t, problems, "the loss stays visible")
+	}
+	summary = createBackup(t, cluster, earlier, "--keep=1")
+	require.Empty(t, summary.LostPacks, "that location still has the pack")
+	checkRestores(t, earlier, summary.Name)
+
+	replacePack(t, cluster) // The executor's cache has the lost file.
+	testcluster.WaitUntil(t, "collection drops the lost pack", func() bool {
+		_, err := executor.Collect(t.Context(), "")
+		require.NoError(t, err)
+		return len(createBackup(t, cluster, later).LostPacks) == 0
+	})
+}

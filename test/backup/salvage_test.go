@@ -1,0 +1,73 @@
+package backup_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/admin/backup"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/storage/packstore"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	source, location, random := cluster.NewDirectory(), t.TempDir(), rand.NewChaCha8([32]byte{})
+	contents := make([][]byte, 3)
+	for index := range contents {
+		contents[index] = make([]byte, chunk.MaxSize)
+		_, _ = random.Read(contents[index])
+		require.NoError(t, os.WriteFile(filepath.Join(source, fmt.Sprint(index)), contents[index], 0o644))
+	}
+	cluster.Create("ws", source)
+	_, err := cluster.Executors[0].Client.Collect(t.Context(), "")
+	require.NoError(t, err)
+	marker := contents[1][chunk.MaxSize/2:][:16]
+	require.NoError(t, filepath.WalkDir(filepath.Join(cluster.Storage[0].DataDirectory, packstore.DirectoryName), func(path string, _ fs.DirEntry, _ error) error {
+		if data, err := os.ReadFile(path); err == nil && bytes.Contains(data, marker) {
+			data[bytes.Index(data, marker)] ^= 1
+			return os.WriteFile(path, data, 0o600)
+		}
+		return nil
+	}))
+
+	var summary backup.Summary
+	for range 2 { // The second backup prunes the first, and keeps their common objects.
+		output, exitCode := cluster.RunCLI(cluster.Executors[0], "backup", "create", location,
+			"--json", "--keep=1", "--identity-dir", cluster.Storage[0].IdentityDirectory)
+		require.Equal(t, 1, exitCode, output)
+		require.NoError(t, json.Unmarshal([]byte(output), &summary))
+		require.Len(t, summary.DamagedPacks, 1)
+	}
+	output, exitCode := cluster.RunCLI(cluster.Executors[0], "backup", "verify", location)
+	require.Zero(t, exitCode, output)
+
+	restored := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: location, BackupName: summary.Name})
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	problems, err := restored.Executors[0].Client.Verify(ctx, "")
+	require.NoError(t, err)
+	require.Len(t, problems, 1)
+	_, err = restored.Executors[0].Client.Collect(ctx, "")
+	require.NoError(t, err)
+	_, exitCode = restored.RunCLI(restored.Executors[0], "cat", "ws", "1")
+	require.Equal(t, 1, exitCode)
+	for _, index := range []int{0, 2} {
+		file := restored.NewPath()
+		output, exitCode := restored.RunCLI(restored.Executors[0], "cat", "ws", fmt.Sprint(index), "--output", file)
+		require.Zero(t, exitCode, output)
+		content, err := os.ReadFile(file)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(contents[index], content))
+	}
+}

@@ -1,0 +1,69 @@
+package writeback
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// newClientWithoutReplies returns a client whose calls the executor completes, and whose connection then breaks.
+func newClientWithoutReplies(t *testing.T, cluster *testcluster.Cluster) *client.Client {
+	path := cluster.NewPath()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", path)
+	require.NoError(t, err)
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", cluster.Executors[0].Socket)
+	}}
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: &httputil.ReverseProxy{
+		Transport: transport,
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", "executor"
+		},
+		ModifyResponse: func(*http.Response) error { return http.ErrAbortHandler },
+		ErrorHandler:   func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+	}}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return client.New(path)
+}
+
+func TestLostReplyOfCommitToFork(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	lossyClient := newClientWithoutReplies(t, cluster)
+	for _, next := range []string{"plain commit", "repeat", "second lost reply", "rebase", "restart"} {
+		t.Run(next, func(t *testing.T) {
+			w := newWorkspace(t, cluster, "")
+			r, toFork, options := w.mount(0, "echo 1 > a"), client.CommitOptions{ToFork: w.name + "-fork"}, plain
+			_, err := lossyClient.Commit(t.Context(), r.Path, toFork)
+			requireCode(t, err, client.ErrOutcomeUnknown)
+			switch next {
+			case "repeat":
+				options = toFork
+			case "second lost reply":
+				_, err = lossyClient.Commit(t.Context(), r.Path, plain)
+				requireCode(t, err, client.ErrOutcomeUnknown)
+			case "rebase":
+				r.rebase(client.RebaseOptions{})
+			case "restart":
+				cluster.Executors[0].Kill()
+				cluster.Executors[0].Restart()
+			}
+			require.Equal(t, toFork.ToFork, r.commit(options).Workspace)
+			require.Len(t, w.readLog(), 1)
+
+			// The result has now been received.
+			r.failCommit(toFork, client.ErrAlreadyExists)
+			require.Equal(t, w.name, r.commit(plain).Workspace)
+			require.Equal(t, files{"a": "1\n"}, w.readHead())
+		})
+	}
+}
