@@ -20,10 +20,8 @@ type Owner struct{ UID, GID uint32 }
 type MountOptions struct {
 	Generation uint64
 	ReadOnly   bool
-	// Lazy is the default: Mount returns before the files' bytes are local, and a read waits for them.
+	// Lazy returns before the files' bytes are local, and a read waits for them. Otherwise Mount returns only when every byte is local.
 	Lazy bool
-	// Complete returns only when every byte is local.
-	Complete bool
 	// SizeLimit is the number of bytes beyond which the run's writes fail with ENOSPC. 0 is the executor's default.
 	SizeLimit int64
 	// Owner is nil for the caller.
@@ -104,7 +102,7 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 	}
 	request := &pb.MountRequest{
 		Workspace: workspace, Directory: path, Generation: options.Generation, ReadOnly: options.ReadOnly,
-		Lazy: options.Lazy, Complete: options.Complete, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
+		Lazy: options.Lazy, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
 	}
 	if options.Socket != "" {
 		if request.MountSocket, err = encodeDirectory(options.Socket); err != nil {

@@ -90,11 +90,13 @@ func addSizeFlag(flags *pflag.FlagSet, target *int64, name, usage string) {
 }
 
 // addMountFlags adds the flags that mount and run share.
-func addMountFlags(flags *pflag.FlagSet, options *client.MountOptions) {
+func addMountFlags(command *cobra.Command, options *client.MountOptions) {
+	flags := command.Flags()
 	addGenerationFlag(flags, &options.Generation)
 	flags.BoolVar(&options.ReadOnly, "read-only", false, "refuse writes")
-	flags.BoolVar(&options.Complete, "complete", false, "wait until every byte is local, so that the mount needs no network")
-	flags.BoolVar(&options.Lazy, "lazy", false, "the default: return before the files' bytes are local")
+	flags.Bool("complete", false, "the default: wait until every byte is local, so that the mount needs no network")
+	flags.BoolVar(&options.Lazy, "lazy", false, "return before the files' bytes are local")
+	command.MarkFlagsMutuallyExclusive("complete", "lazy")
 	addSizeFlag(flags, &options.SizeLimit, "size-limit", "fail the run's writes beyond `BYTES` with ENOSPC (default the executor's --mount-size-limit)")
 	flags.Func("owner", "give the files to `UID:GID` (default the caller)", func(text string) error {
 		uidText, gidText, _ := strings.Cut(text, ":")

@@ -31,7 +31,7 @@ snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
 				out.printLine("Mounted generation %d of %s at %s", mount.Generation, mount.Workspace, formatPath(mount.Path))
 			})
 		})
-	addMountFlags(command.Flags(), &options)
+	addMountFlags(command, &options)
 	addLifetimeFlags(command, &options, "none")
 	addNameFlag(command.Flags(), &options.Socket, "mount-socket", "create a socket at `PATH` that serves only this mount and its workspace, for the run")
 	addNameFlag(command.Flags(), &options.Cgroup, "cgroup",

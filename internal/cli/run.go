@@ -81,7 +81,7 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 		return nil
 	}
 	flags := command.Flags()
-	addMountFlags(flags, &options.Mount)
+	addMountFlags(command, &options.Mount)
 	addLifetimeFlags(command, &options.Mount, "1h, which run renews")
 	flags.BoolVar(&options.DiscardOnFailure, "discard-on-failure", false, "keep no mount after a failure or a conflict, unless the commit's outcome is unknown")
 	addCommitFlags(command, &options.Commit)

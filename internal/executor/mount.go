@@ -102,7 +102,7 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 		return nil, err
 	}
 	return &pb.LocalMount{
-		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), OnDemand: !request.GetComplete(),
+		Directory: []byte(directory), ReadOnly: request.GetReadOnly(), OnDemand: request.GetLazy(),
 		Owner: owner, Creator: creator, CreatorGroups: caller.Groups,
 		TtlNs: request.GetTtlNs(), DiscardsOnExpiry: request.GetDiscardsOnExpiry(), CallId: getCallID(ctx),
 		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(), MountedNs: time.Now().UnixNano(),

@@ -523,7 +523,8 @@ type MountRequest struct {
 	// 0 for the newest generation.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	ReadOnly   bool   `protobuf:"varint,4,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	Lazy       bool   `protobuf:"varint,5,opt,name=lazy,proto3" json:"lazy,omitempty"`
+	// Return before every byte is local.
+	Lazy bool `protobuf:"varint,5,opt,name=lazy,proto3" json:"lazy,omitempty"`
 	// Unset for the caller.
 	Owner      *Owner            `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	Labels     map[string]string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -537,8 +538,6 @@ type MountRequest struct {
 	// Unless it is 0, the mount ends when it has not been renewed for this duration. Its changes first become a checkpoint, or are discarded.
 	TtlNs            int64 `protobuf:"varint,51,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
 	DiscardsOnExpiry bool  `protobuf:"varint,52,opt,name=discards_on_expiry,json=discardsOnExpiry,proto3" json:"discards_on_expiry,omitempty"`
-	// Return only when every byte is local.
-	Complete bool `protobuf:"varint,11,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The directory of the run's cgroup, which the executor may freeze for an instant.
 	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	// Mount without the cgroup if the executor cannot use it.
@@ -664,13 +663,6 @@ func (x *MountRequest) GetTtlNs() int64 {
 func (x *MountRequest) GetDiscardsOnExpiry() bool {
 	if x != nil {
 		return x.DiscardsOnExpiry
-	}
-	return false
-}
-
-func (x *MountRequest) GetComplete() bool {
-	if x != nil {
-		return x.Complete
 	}
 	return false
 }
@@ -3266,7 +3258,7 @@ const file_executor_proto_rawDesc = "" +
 	"\x0edifferent_path\x18\x02 \x01(\fR\rdifferentPath\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xe5\x04\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xc9\x04\n" +
 	"\fMountRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1e\n" +
@@ -3287,8 +3279,7 @@ const file_executor_proto_rawDesc = "" +
 	"checkpoint\x182 \x01(\tR\n" +
 	"checkpoint\x12\x15\n" +
 	"\x06ttl_ns\x183 \x01(\x03R\x05ttlNs\x12,\n" +
-	"\x12discards_on_expiry\x184 \x01(\bR\x10discardsOnExpiry\x12\x1a\n" +
-	"\bcomplete\x18\v \x01(\bR\bcomplete\x12\x16\n" +
+	"\x12discards_on_expiry\x184 \x01(\bR\x10discardsOnExpiry\x12\x16\n" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12,\n" +
 	"\x12is_cgroup_optional\x18) \x01(\bR\x10isCgroupOptional\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +

@@ -48,7 +48,7 @@ func TestRandomEditsMatchModel(t *testing.T) {
 				}
 				other := cluster.Executors[1-index]
 				driver.Peers = []*workload.Executor{executor, {Name: other.Name, Client: other.Client}}
-				if sessions[index] = driver.OpenSession(t.Context(), workspace, client.MountOptions{Complete: random.IntN(4) == 0}); sessions[index] == nil {
+				if sessions[index] = driver.OpenSession(t.Context(), workspace, client.MountOptions{Lazy: random.IntN(4) != 0}); sessions[index] == nil {
 					require.FailNow(t, "the mount failed", "seed %d: %v %v", seed, record.CountOutcomes(), record.Check())
 				}
 			}

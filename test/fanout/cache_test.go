@@ -62,7 +62,7 @@ func TestAppendToALargeFileMovesOneChunk(t *testing.T) {
 	cluster.Create("ws", source)
 	_, err := reader.Client.Prefetch(t.Context(), "ws")
 	require.NoError(t, err)
-	mount := cluster.Mount(writer, "ws", client.MountOptions{})
+	mount := cluster.Mount(writer, "ws", client.MountOptions{Lazy: true})
 	file, err := os.OpenFile(filepath.Join(mount.Path, "large"), os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
 	_, err = file.WriteString("one more line\n")
@@ -76,7 +76,7 @@ func TestAppendToALargeFileMovesOneChunk(t *testing.T) {
 	_, err = writer.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 	require.NoError(t, err)
 	written := readWrittenBytes(t, writer) - writtenBefore
-	require.NoError(t, tree.Compare(mount.Path, cluster.Mount(reader, "ws", client.MountOptions{}).Path))
+	require.NoError(t, tree.Compare(mount.Path, cluster.Mount(reader, "ws", client.MountOptions{Lazy: true}).Path))
 	received := getReceived() - receivedBefore
 	t.Logf("the commit wrote %d bytes to sockets and files; the stale executor received %.0f", written, received)
 	require.Less(t, written, int64(1e6))
@@ -95,7 +95,7 @@ func TestMountsShareTheCache(t *testing.T) {
 	before, fetched := measureDisk(executor.DataDirectory), executor.ReadMetric("snapws_fetch_bytes_total")
 	var last client.Mount
 	for range mountCount {
-		last = cluster.Mount(executor, "ws", client.MountOptions{})
+		last = cluster.Mount(executor, "ws", client.MountOptions{Lazy: true})
 	}
 	require.NoError(t, tree.Compare(source, last.Path))
 	perMount := (measureDisk(executor.DataDirectory) - before) / mountCount
@@ -137,7 +137,7 @@ func TestRunningMountCommitsAfterTheCacheWasDeleted(t *testing.T) {
 		executor, source := cluster.Executors[1], cluster.NewPath()
 		require.NoError(t, tree.Generate(source, tree.NewSpec(1, 200, 5_000_000)))
 		cluster.Create("ws", source)
-		mount := cluster.Mount(executor, "ws", client.MountOptions{})
+		mount := cluster.Mount(executor, "ws", client.MountOptions{Lazy: true})
 		for _, isDown := range []bool{false, true} {
 			if isDown {
 				executor.Kill()
@@ -149,7 +149,7 @@ func TestRunningMountCommitsAfterTheCacheWasDeleted(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "note"), []byte(fmt.Sprint(isDown)), 0o644))
 			_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 			require.NoError(t, err)
-			require.NoError(t, tree.Compare(mount.Path, cluster.Mount(executor, "ws", client.MountOptions{}).Path))
+			require.NoError(t, tree.Compare(mount.Path, cluster.Mount(executor, "ws", client.MountOptions{Lazy: true}).Path))
 		}
 	})
 }

@@ -25,7 +25,7 @@ func TestCollectionUnderLazyMountsAndPeers(t *testing.T) {
 			source := cluster.NewDirectory()
 			require.NoError(t, tree.Generate(source+"/old", tree.NewSpec(1, 300, 30e6)))
 			cluster.Create("notes", source)
-			edited := cluster.Mount(writer, "notes", client.MountOptions{})
+			edited := cluster.Mount(writer, "notes", client.MountOptions{Lazy: true})
 			lazy := cluster.Mount(lazyReader, "notes", client.MountOptions{Lazy: true})
 			lazyReader.Pause()
 
@@ -44,7 +44,7 @@ func TestCollectionUnderLazyMountsAndPeers(t *testing.T) {
 				_, err := writer.Client.Collect(t.Context(), "")
 				return err
 			})
-			late := cluster.Mount(lateReader, "notes", client.MountOptions{Generation: lazy.Generation})
+			late := cluster.Mount(lateReader, "notes", client.MountOptions{Generation: lazy.Generation, Lazy: true})
 			require.NoError(t, tree.Compare(source, lazy.Path))
 			require.NoError(t, tree.Compare(source, late.Path))
 			require.NoError(t, collection.Wait())

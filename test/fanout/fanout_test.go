@@ -78,7 +78,7 @@ func (f *fanOut) startMounts() (finish func(victims ...*testcluster.Node)) {
 	for index, executor := range f.executors {
 		f.paths[index] = f.cluster.NewPath()
 		mounts[index].Go(func() error {
-			_, err := executor.Client.Mount(ctx, "ws", f.paths[index], client.MountOptions{Complete: true})
+			_, err := executor.Client.Mount(ctx, "ws", f.paths[index], client.MountOptions{})
 			f.durations[index] = time.Since(start)
 			return err
 		})
@@ -159,7 +159,7 @@ func TestBackgroundDownloadsTakeOneCopyPerZone(t *testing.T) {
 	for _, executor := range f.executors {
 		path := f.cluster.NewPath()
 		mounts.Go(func() error {
-			_, err := executor.Client.Mount(t.Context(), "ws", path, client.MountOptions{})
+			_, err := executor.Client.Mount(t.Context(), "ws", path, client.MountOptions{Lazy: true})
 			return err
 		})
 	}

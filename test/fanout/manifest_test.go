@@ -28,7 +28,7 @@ func TestColdMountsReadTheManifestInParts(t *testing.T) {
 	// The fork has inherited rows, rows that replace them, and tombstones that hide them.
 	_, err := cluster.Executors[0].Client.Fork(t.Context(), "ws", "fork", client.ForkOptions{})
 	require.NoError(t, err)
-	writer := cluster.Mount(cluster.Executors[0], "fork", client.MountOptions{})
+	writer := cluster.Mount(cluster.Executors[0], "fork", client.MountOptions{Lazy: true})
 	require.NoError(t, os.RemoveAll(filepath.Join(writer.Path, "directory7")))
 	require.NoError(t, os.WriteFile(filepath.Join(writer.Path, "directory8", "file8"), []byte("changed"), 0o644))
 	_, err = cluster.Executors[0].Client.Commit(t.Context(), writer.Path, client.CommitOptions{})
@@ -39,7 +39,7 @@ func TestColdMountsReadTheManifestInParts(t *testing.T) {
 	for _, executor := range cluster.Executors[1:4] {
 		path := cluster.NewPath()
 		group.Go(func() error {
-			if _, err := executor.Client.Mount(t.Context(), "fork", path, client.MountOptions{}); err != nil {
+			if _, err := executor.Client.Mount(t.Context(), "fork", path, client.MountOptions{Lazy: true}); err != nil {
 				return err
 			}
 			return tree.Compare(writer.Path, path)
@@ -57,5 +57,5 @@ func TestColdMountsReadTheManifestInParts(t *testing.T) {
 			break
 		}
 	}
-	require.NoError(t, tree.Compare(source, cluster.Mount(cluster.Executors[4], "fork", client.MountOptions{Generation: 1}).Path))
+	require.NoError(t, tree.Compare(source, cluster.Mount(cluster.Executors[4], "fork", client.MountOptions{Generation: 1, Lazy: true}).Path))
 }

@@ -48,7 +48,7 @@ func TestStalledManifestReadersDoNotBlockColdMounts(t *testing.T) {
 			streams = append(streams, stream)
 		}
 	}
-	mount := cluster.Mount(cluster.Executors[1], "small", client.MountOptions{})
+	mount := cluster.Mount(cluster.Executors[1], "small", client.MountOptions{Lazy: true})
 	require.FileExists(t, filepath.Join(mount.Path, "file"))
 
 	// No stream had to end for that.

@@ -121,7 +121,7 @@ func TestBackupsRestoreUnderFaultsAndMembershipChanges(t *testing.T) {
 		entries, err := executor.ReadLog(t.Context(), workspace, client.LogOptions{})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, entries[0].Generation, taken.minGenerations[workspace])
-		session := driver.OpenSession(t.Context(), workspace, client.MountOptions{Generation: entries[0].Generation})
+		session := driver.OpenSession(t.Context(), workspace, client.MountOptions{Generation: entries[0].Generation, Lazy: true})
 		require.NotNil(t, session, "mount of the restored %q", workspace)
 		session.Close(t.Context())
 	}

@@ -207,7 +207,7 @@ func TestCacheLeavesRoomForAcceptedWrites(t *testing.T) {
 	testcluster.RunTool(t, "fallocate", "--length", fmt.Sprint(int64(status.Bavail)*status.Bsize-180<<20), filepath.Join(d.mountPoint, "ballast"))
 	data := bytes.Repeat(fillBlock, 56<<20/len(fillBlock))
 	require.NoError(t, os.WriteFile(mount.Path+"/dirty", data, 0o644))
-	_, err := executor.Client.Mount(t.Context(), "large", cluster.NewPath(), client.MountOptions{Complete: true})
+	_, err := executor.Client.Mount(t.Context(), "large", cluster.NewPath(), client.MountOptions{})
 	require.ErrorIs(t, err, client.ErrNoSpace)
 	testcluster.RunTool(t, "sync", mount.Path+"/dirty")
 	requireFilled(t, mount.Path+"/dirty", int64(len(data)))

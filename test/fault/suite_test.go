@@ -306,7 +306,7 @@ func (s *suite) checkHistory() error {
 	driver := s.newDriver(s.cluster.Executors[0], []time.Duration{testcluster.WaitTimeout})
 	for _, workspace := range workspaces {
 		driver.ReadLog(s.t.Context(), workspace, 0)
-		if session := driver.OpenSession(s.t.Context(), workspace, client.MountOptions{}); assert.NotNil(s.t, session, "final mount of %q", workspace) {
+		if session := driver.OpenSession(s.t.Context(), workspace, client.MountOptions{Lazy: true}); assert.NotNil(s.t, session, "final mount of %q", workspace) {
 			session.Close(s.t.Context())
 		}
 	}

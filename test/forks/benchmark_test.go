@@ -37,7 +37,7 @@ func (s samples) report(b *testing.B) {
 // saveFiles mounts workspace on the reader, writes 20 files and commits them. It records the two durations under label.
 func (f *fixture) saveFiles(s samples, label, workspace, directory string, options client.CommitOptions) {
 	var mount client.Mount
-	s.measure(label+"-mount", func() { mount = f.Mount(f.reader, workspace, client.MountOptions{}) })
+	s.measure(label+"-mount", func() { mount = f.Mount(f.reader, workspace, client.MountOptions{Lazy: true}) })
 	require.NoError(f, os.MkdirAll(filepath.Join(mount.Path, directory), 0o755))
 	for index := range 20 {
 		require.NoError(f, os.WriteFile(filepath.Join(mount.Path, directory, fmt.Sprint(index)), fmt.Append(nil, mount.Path, index), 0o644))
@@ -63,7 +63,7 @@ func BenchmarkForks(b *testing.B) {
 			require.NoError(b, os.RemoveAll(f.source))
 			require.NoError(b, tree.Generate(f.source, tree.NewSpec(1, 20, 100e3)))
 			f.Create("small", f.source)
-			f.unmount(f.reader, f.Mount(f.reader, template, client.MountOptions{Complete: true}))
+			f.unmount(f.reader, f.Mount(f.reader, template, client.MountOptions{}))
 			cold, cacheBytes := readWork(f.reader), measureDirectory(b, filepath.Join(f.reader.DataDirectory, "cache"))
 			const roundCount = 15
 			for index := range roundCount {

@@ -48,7 +48,7 @@ func (f *fixture) unmount(executor *testcluster.Node, mount client.Mount) {
 
 // change commits the effects of script from the writer, and returns the listing of the result.
 func (f *fixture) change(workspace, script string, options client.CommitOptions) tree.Listing {
-	mount := f.Mount(f.writer, workspace, client.MountOptions{})
+	mount := f.Mount(f.writer, workspace, client.MountOptions{Lazy: true})
 	defer f.unmount(f.writer, mount)
 	testcluster.RunTool(f, "sh", "-ec", fmt.Sprintf("cd %q; %s", mount.Path, script))
 	_, err := f.writer.Client.Commit(f.Context(), mount.Path, options)
@@ -93,12 +93,12 @@ func TestRelativesMountWarm(t *testing.T) {
 		listings[template] = f.change(template, "echo template > own", client.CommitOptions{})
 		require.Less(t, f.writer.ReadMetric("snapws_upload_bytes_total"), float64(f.spec.TotalBytes)*1.01)
 
-		mounts := map[string]client.Mount{"child": f.Mount(f.reader, "child", client.MountOptions{Complete: true})}
+		mounts := map[string]client.Mount{"child": f.Mount(f.reader, "child", client.MountOptions{})}
 		cold := readWork(f.reader)
 		testcluster.WaitUntil(t, "the reader is listed", func() bool { return slices.Contains(f.locate("child"), f.reader.Name+" 2 true") })
 		testcluster.WaitUntil(t, "the reader is listed as a relative", func() bool { return slices.Contains(f.locate("sibling"), f.reader.Name+" 0 false") })
 		for _, name := range []string{"sibling", template, "grandchild"} {
-			mounts[name] = f.Mount(f.reader, name, client.MountOptions{})
+			mounts[name] = f.Mount(f.reader, name, client.MountOptions{Lazy: true})
 			require.True(t, mounts[name].Complete)
 		}
 		for index, work := range readWork(f.reader) {
@@ -110,7 +110,7 @@ func TestRelativesMountWarm(t *testing.T) {
 		f.reader.Restart()
 		for name, mount := range mounts {
 			f.requireContent(mount, listings[name])
-			f.requireContent(f.Mount(f.reader, name, client.MountOptions{}), listings[name])
+			f.requireContent(f.Mount(f.reader, name, client.MountOptions{Lazy: true}), listings[name])
 			require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "later"), nil, 0o644))
 			_, err := f.reader.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 			require.NoError(t, err)
@@ -118,7 +118,7 @@ func TestRelativesMountWarm(t *testing.T) {
 		require.Less(t, readWork(f.reader)[0]+readWork(f.reader)[1], cold[1]/50)
 
 		f.Create("unrelated", f.source)
-		f.Mount(f.reader, "unrelated", client.MountOptions{Complete: true})
+		f.Mount(f.reader, "unrelated", client.MountOptions{})
 		require.Greater(t, readWork(f.reader)[0], cold[0]*0.9)
 	})
 }
@@ -130,9 +130,9 @@ func TestPeerServesAForkFromItsSibling(t *testing.T) {
 	f.fork(template, "first")
 	f.fork(template, "second")
 	expected := f.change("second", "head -c 500000 /dev/urandom > own", client.CommitOptions{})
-	f.Mount(peer, "first", client.MountOptions{Complete: true})
+	f.Mount(peer, "first", client.MountOptions{})
 	testcluster.WaitUntil(t, "the peer is listed", func() bool { return slices.Contains(f.locate("second"), peer.Name+" 0 false") })
-	f.requireContent(f.Mount(f.reader, "second", client.MountOptions{Complete: true}), expected)
+	f.requireContent(f.Mount(f.reader, "second", client.MountOptions{}), expected)
 	require.Positive(t, f.reader.ReadMetric("snapws_fetch_bytes_total", "source=peer"))
 }
 
@@ -164,5 +164,5 @@ func TestChainSurvivesTheDeletionOfEveryAncestor(t *testing.T) {
 	problems, err := f.writer.Client.Verify(t.Context(), "")
 	require.NoError(t, err)
 	require.Empty(t, problems)
-	f.requireContent(f.Mount(f.reader, parent, client.MountOptions{}), expected)
+	f.requireContent(f.Mount(f.reader, parent, client.MountOptions{Lazy: true}), expected)
 }

@@ -31,8 +31,8 @@ func BenchmarkLiveRebase(b *testing.B) {
 	require.NoError(b, tree.Generate(source, spec))
 	cluster.Create("ws", source)
 	require.NoError(b, os.RemoveAll(source))
-	longLived := cluster.Mount(executor, "ws", client.MountOptions{Cgroup: group.Path, Complete: true})
-	writer := cluster.Mount(cluster.Executors[1], "ws", client.MountOptions{Complete: true})
+	longLived := cluster.Mount(executor, "ws", client.MountOptions{Cgroup: group.Path})
+	writer := cluster.Mount(cluster.Executors[1], "ws", client.MountOptions{})
 	shell := exec.Command("sh", "-c", "sleep infinity; true")
 	shell.Dir = longLived.Path
 	group.StartProcess(shell)

@@ -72,7 +72,7 @@ func reportQuantiles(b *testing.B, name string, samples []time.Duration) {
 func BenchmarkFileCalls(b *testing.B) {
 	cluster := testcluster.Start(b, testcluster.Config{StorageCount: 5})
 	warm, cold, files := cluster.Executors[0], cluster.Executors[1], createGenerated(b, cluster)
-	mount := cluster.Mount(warm, "ws", client.MountOptions{Complete: true})
+	mount := cluster.Mount(warm, "ws", client.MountOptions{})
 	durations := map[string][]time.Duration{}
 	measure := func(name string, call func()) {
 		start := time.Now()

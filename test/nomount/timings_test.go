@@ -47,7 +47,7 @@ func TestResultsAndLogExplainARun(t *testing.T) {
 	f := newFixture(t, testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 3, ExecutorFlags: []string{"--log-format", "json"}}))
 	f.create("echo 0 >log.txt; head -c 1000000 /dev/urandom >data")
 	mount := func(name string) client.Mount {
-		return f.Mount(f.Executors[2], f.workspace, client.MountOptions{Labels: map[string]string{"run": name}, Complete: true})
+		return f.Mount(f.Executors[2], f.workspace, client.MountOptions{Labels: map[string]string{"run": name}})
 	}
 	executor, winner, loser := f.Executors[2].Client, mount("winner"), mount("loser")
 	assert.Subset(t, listPhases(winner.Timings), []string{"queue", "pin", "manifest", "fetch", "mount"})

@@ -14,7 +14,7 @@ func TestResumedMountInheritsAFailedRead(t *testing.T) {
 		checkpoint, err := f.executor.Client.Checkpoint(f.Context(), mount.Path, client.CheckpointOptions{})
 		require.NoError(f, err)
 		f.discardMount(mount)
-		resumed := f.Mount(f.executor, "git", client.MountOptions{Checkpoint: checkpoint.ID, Complete: true})
+		resumed := f.Mount(f.executor, "git", client.MountOptions{Checkpoint: checkpoint.ID})
 		require.NotEmpty(f, resumed.Problem)
 		require.ErrorIs(f, f.commitFile(resumed, client.CommitOptions{}), client.ErrBaseReadFailed)
 	})

@@ -23,7 +23,7 @@ func TestSegmentCompletesWhileTheServerAddsIt(t *testing.T) {
 	config := newSmallConfig()
 	config.ExecutorFlags = append(config.ExecutorFlags, "--read-timeout=1m")
 	forEachAttachmentWithConfig(t, []replacement{withSlowAddition, withLateDownload}, config, smallSpec, func(f *fixture) {
-		mount := f.Mount(f.executor, workspace, client.MountOptions{})
+		mount := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
 		f.requireIntact(mount, f.startReaders(mount))
 	})
 }

@@ -35,7 +35,7 @@ func newSmallConfig(storageFlags ...string) testcluster.Config {
 func (f *fixture) mountNewWorkspace() client.Mount {
 	name := "ws-" + filepath.Base(f.NewPath())
 	f.Create(name, f.source)
-	return f.Mount(f.executor, name, client.MountOptions{})
+	return f.Mount(f.executor, name, client.MountOptions{Lazy: true})
 }
 
 func (f *fixture) discardMount(mount client.Mount) {
@@ -130,7 +130,7 @@ func TestKilledDeviceServerGivesNoWrongBytes(t *testing.T) {
 			f.requireExit(readers, 0, exitReadFailed)
 			f.requireExit(f.startReaders(mount), 0, exitReadFailed) // No failed read has left a page or a partial copy.
 			require.ErrorIs(f, f.commitFile(mount, client.CommitOptions{}), client.ErrBaseReadFailed)
-			later := f.Mount(f.executor, mount.Workspace, client.MountOptions{})
+			later := f.Mount(f.executor, mount.Workspace, client.MountOptions{Lazy: true})
 			f.requireIntact(later, f.startReaders(later))
 			f.discardMount(mount)
 		}
@@ -180,7 +180,7 @@ func TestReadsOutlastCorruptAndDeadPeers(t *testing.T) {
 				return err == nil && slices.ContainsFunc(locations, func(l client.Location) bool { return l.Name == peer.Name && l.Complete })
 			})
 			fault.beforeMount()
-			mount := f.Mount(f.executor, name, client.MountOptions{})
+			mount := f.Mount(f.executor, name, client.MountOptions{Lazy: true})
 			readers := f.startReaders(mount)
 			fault.afterMount()
 			f.requireIntact(mount, readers)
@@ -194,7 +194,7 @@ func TestReadsOutlastCorruptAndDeadPeers(t *testing.T) {
 // replaceContent commits, through the other executor, a generation that keeps only one file of the first.
 func (f *fixture) replaceContent() {
 	writer := f.Executors[0]
-	mount := f.Mount(writer, workspace, client.MountOptions{Complete: true})
+	mount := f.Mount(writer, workspace, client.MountOptions{})
 	for index := 1; index < f.spec.FileCount; index++ {
 		require.NoError(f, os.Remove(filepath.Join(mount.Path, f.spec.GetFile(index).Path)))
 	}
@@ -215,7 +215,7 @@ func (f *fixture) collectUntilSwept() {
 func TestReadsFollowCompactedChunks(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, newSmallConfig("--retention=1ms"), tree.NewSpec(1, 200, 30_000_000), func(f *fixture) {
 		// The mounted generation keeps only the small files, so collection rewrites their packs.
-		writer := f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true})
+		writer := f.Mount(f.Executors[0], workspace, client.MountOptions{})
 		for rank, removedBytes := 0, int64(0); removedBytes < f.spec.TotalBytes*2/3; rank++ {
 			removedBytes += f.spec.GetFile(f.spec.FileCount - 1 - rank).Size
 			require.NoError(f, os.Remove(filepath.Join(writer.Path, f.getLargePath(rank))))
@@ -308,7 +308,7 @@ func TestRebootKeepsChangesCommittable(t *testing.T) {
 		f.requireExit(f.startReaders(mount), 0)
 		_, err := f.executor.Client.Commit(f.Context(), mount.Path, client.CommitOptions{})
 		require.NoError(f, err)
-		saved := f.Mount(f.Executors[0], workspace, client.MountOptions{Complete: true})
+		saved := f.Mount(f.Executors[0], workspace, client.MountOptions{})
 		f.requireExit(f.startReaders(saved), 0)
 	})
 }
@@ -333,11 +333,11 @@ func TestFullCacheRefusesMountsAndFailsNoRead(t *testing.T) {
 	forEachAttachmentWithConfig(t, onlyOnDemand, config, smallSpec, func(f *fixture) {
 		f.Create("other", f.source)
 		for _, name := range []string{workspace, "other", workspace} { // Each evicts the one before, of which nothing was read.
-			f.discardMount(f.Mount(f.executor, name, client.MountOptions{}))
+			f.discardMount(f.Mount(f.executor, name, client.MountOptions{Lazy: true}))
 		}
 		mount := f.mountIncomplete()
 		testcluster.WaitUntil(f, "the evicted segments are freed", func() bool { return f.measureUnnamedBytes() <= cacheBytes })
-		_, err := f.executor.Client.Mount(f.Context(), "other", f.NewPath(), client.MountOptions{})
+		_, err := f.executor.Client.Mount(f.Context(), "other", f.NewPath(), client.MountOptions{Lazy: true})
 		require.ErrorIs(f, err, client.ErrNoSpace)
 		f.requireIntact(mount, f.startReaders(mount))
 	})

@@ -73,7 +73,7 @@ func forEachAttachmentWithConfig(t *testing.T, replacements []replacement, confi
 }
 
 func (f *fixture) mountIncomplete() client.Mount {
-	mount := f.Mount(f.executor, workspace, client.MountOptions{})
+	mount := f.Mount(f.executor, workspace, client.MountOptions{Lazy: true})
 	require.False(f, mount.Complete)
 	return mount
 }

@@ -23,7 +23,7 @@ func (f *fixture) createRepository(name string) {
 func TestGitIndexIsConvertedAtItsFirstRead(t *testing.T) {
 	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, nil, func(f *fixture) {
 		f.createRepository("git")
-		mounts := []client.Mount{f.Mount(f.executor, "git", client.MountOptions{}), f.Mount(f.executor, "git", client.MountOptions{})}
+		mounts := []client.Mount{f.Mount(f.executor, "git", client.MountOptions{Lazy: true}), f.Mount(f.executor, "git", client.MountOptions{Lazy: true})}
 		require.Zero(f, f.executor.ReadMetric(conversionsMetric))
 		for _, mount := range mounts {
 			status, hashedPaths := f.RunGitStatus(f, mount.Path)
@@ -38,7 +38,7 @@ func TestGitIndexIsConvertedAtItsFirstRead(t *testing.T) {
 		require.NoError(f, os.WriteFile(filepath.Join(mounts[0].Path, path), []byte("work"), 0o644))
 		_, err := f.executor.Client.Commit(f.Context(), mounts[0].Path, client.CommitOptions{})
 		require.NoError(f, err)
-		status, hashedPaths := f.RunGitStatus(f, f.Mount(f.executor, "git", client.MountOptions{}).Path)
+		status, hashedPaths := f.RunGitStatus(f, f.Mount(f.executor, "git", client.MountOptions{Lazy: true}).Path)
 		require.Equal(f, " M "+path+"\n", status)
 		require.Empty(f, hashedPaths)
 		require.Equal(f, 1.0, f.executor.ReadMetric(conversionsMetric))
@@ -48,7 +48,7 @@ func TestGitIndexIsConvertedAtItsFirstRead(t *testing.T) {
 func TestUnreadGitIndexSurvivesRestart(t *testing.T) {
 	forEachAttachment(t, []replacement{withoutBackgroundDownloads}, nil, func(f *fixture) {
 		f.createRepository("git")
-		mount := f.Mount(f.executor, "git", client.MountOptions{})
+		mount := f.Mount(f.executor, "git", client.MountOptions{Lazy: true})
 		f.executor.Restart()
 		status, _ := f.RunGitStatus(f, mount.Path)
 		require.Empty(f, status)
@@ -59,7 +59,7 @@ func TestUnreadGitIndexSurvivesRestart(t *testing.T) {
 // mountWithFailedIndexRead mounts the new workspace "git", and reads its index while the executor is paused.
 func (f *fixture) mountWithFailedIndexRead() client.Mount {
 	f.createRepository("git")
-	mount := f.Mount(f.executor, "git", client.MountOptions{})
+	mount := f.Mount(f.executor, "git", client.MountOptions{Lazy: true})
 	f.executor.Pause()
 	_, err := os.ReadFile(filepath.Join(mount.Path, ".git/index"))
 	f.executor.Resume()

@@ -163,7 +163,7 @@ func measureReads(b *testing.B, s snapwsSystem, edits *editor, source string) {
 		require.NoError(b, s.dropCache(readerSite))
 		directory, path := s.cluster.NewPath(), edits.pickFile()
 		onDemand = append(onDemand, timeStep(b, func() error {
-			require.NoError(b, s.run(readerSite, "mount", workspace, directory))
+			require.NoError(b, s.run(readerSite, "mount", "--lazy", workspace, directory))
 			testcluster.RunTool(b, "head", "-c1", filepath.Join(directory, path))
 			return nil
 		}))

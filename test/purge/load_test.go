@@ -27,7 +27,7 @@ func rewriteUntilDone(ctx context.Context, isDone func() bool, api *client.Clien
 	source, expected := rand.NewChaCha8([32]byte{seed}), ""
 	path := filepath.Join(directory, fmt.Sprint("file-", seed))
 	for step := 0; !isDone(); step++ {
-		if _, err := api.Mount(ctx, workspace, directory, client.MountOptions{}); err != nil {
+		if _, err := api.Mount(ctx, workspace, directory, client.MountOptions{Lazy: true}); err != nil {
 			return err
 		}
 		if actual, err := os.ReadFile(path); step > 0 && string(actual) != expected {

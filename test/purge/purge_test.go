@@ -80,7 +80,7 @@ func (f *fixture) writeFiles(directory string, files map[string]string) {
 
 func (f *fixture) commitFiles(executor *node, workspace, message string, files map[string]string) uint64 {
 	f.t.Helper()
-	mount := f.Mount(executor, workspace, client.MountOptions{})
+	mount := f.Mount(executor, workspace, client.MountOptions{Lazy: true})
 	f.writeFiles(mount.Path, files)
 	result, err := executor.Client.Commit(f.t.Context(), mount.Path, client.CommitOptions{Message: message, RequestID: f.newRandomText(8)})
 	require.NoError(f.t, err)
@@ -90,7 +90,7 @@ func (f *fixture) commitFiles(executor *node, workspace, message string, files m
 
 func (f *fixture) requireFiles(executor *node, workspace string, expected map[string]string) {
 	f.t.Helper()
-	mount := f.Mount(executor, workspace, client.MountOptions{Complete: true})
+	mount := f.Mount(executor, workspace, client.MountOptions{})
 	for name, content := range expected {
 		actual, err := os.ReadFile(filepath.Join(mount.Path, name))
 		require.NoError(f.t, err)
@@ -200,16 +200,16 @@ func TestPurgedContentIsInNoFileOfAnyNode(t *testing.T) {
 	for _, executor := range f.Executors {
 		f.requireFiles(executor, "ws", map[string]string{"coded": codedContent, "packed": packedContent, "inline": inlineContent})
 	}
-	mount := f.Mount(first, "ws", client.MountOptions{})
+	mount := f.Mount(first, "ws", client.MountOptions{Lazy: true})
 	f.writeFiles(mount.Path, map[string]string{"checkpointed": checkpointedContent})
 	checkpoint, err := f.api.Checkpoint(ctx, mount.Path, client.CheckpointOptions{})
 	require.NoError(t, err)
 	f.unmount(first, mount)
-	f.unmount(second, f.Mount(second, "ws", client.MountOptions{Checkpoint: checkpoint.ID}))
+	f.unmount(second, f.Mount(second, "ws", client.MountOptions{Checkpoint: checkpoint.ID, Lazy: true}))
 	head := f.commitFiles(first, "ws", "", map[string]string{"coded": "", "packed": "", "inline": ""})
 	before := fmt.Sprint("--before=", head)
 	f.Create("unrelated", "")
-	f.Mount(first, "unrelated", client.MountOptions{}) // It may reuse a volume that had the secrets, and must delay nothing.
+	f.Mount(first, "unrelated", client.MountOptions{Lazy: true}) // It may reuse a volume that had the secrets, and must delay nothing.
 	f.waitForReplicas()
 
 	// One storage node has its state in tables, and a copy of it set aside, as after corruption.
@@ -232,7 +232,7 @@ func TestPurgedContentIsInNoFileOfAnyNode(t *testing.T) {
 	_, err = f.api.DeleteCheckpoint(ctx, checkpoint.ID)
 	require.NoError(t, err)
 	require.EqualValues(t, head-1, f.runPurge("purge", "ws", before).PurgedGenerations)
-	_, err = second.Client.Mount(ctx, "ws", f.NewPath(), client.MountOptions{Generation: head - 1})
+	_, err = second.Client.Mount(ctx, "ws", f.NewPath(), client.MountOptions{Generation: head - 1, Lazy: true})
 	require.ErrorIs(t, err, client.ErrNotFound)
 	_, err = f.api.Put(ctx, "ws", "file", strings.NewReader("content"), client.PutOptions{BaseGeneration: head - 1})
 	require.ErrorIs(t, err, client.ErrBaseExpired)
@@ -266,7 +266,7 @@ func TestForksAndMountsAreNamedUntilTheyReleaseTheContent(t *testing.T) {
 	require.NoError(t, err)
 	f.requireFiles(second, "early", map[string]string{"secret": content})
 	f.requireFiles(first, "early", map[string]string{"secret": content})
-	open := f.Mount(first, "late", client.MountOptions{}) // It shares the segment that has the secret.
+	open := f.Mount(first, "late", client.MountOptions{Lazy: true}) // It shares the segment that has the secret.
 
 	require.EqualValues(t, 3, f.runPurge("delete", "template", "--purge").PurgedGenerations)
 	_, err = f.api.Undelete(ctx, "template")

@@ -72,7 +72,7 @@ func TestConcurrentCommitsCannotPassMaxBytes(t *testing.T) {
 	require.Zero(t, exitCode)
 	mounts, errs := make([]client.Mount, writerCount), make([]error, writerCount)
 	for index := range mounts {
-		mounts[index] = f.Mount(f.Executors[index%2], "ws", client.MountOptions{})
+		mounts[index] = f.Mount(f.Executors[index%2], "ws", client.MountOptions{Lazy: true})
 		f.writeFiles(mounts[index].Path, map[string]string{fmt.Sprint(index): f.newRandomText(fileSize)})
 	}
 	var group sync.WaitGroup

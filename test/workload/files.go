@@ -138,7 +138,7 @@ func (d *Driver) putFile(ctx context.Context, workspace string, put history.Put,
 
 // PlayPutDirectoryRun changes the files that puts write, from a mount.
 func (d *Driver) PlayPutDirectoryRun(ctx context.Context, workspace string) {
-	s := d.OpenSession(ctx, workspace, client.MountOptions{})
+	s := d.OpenSession(ctx, workspace, client.MountOptions{Lazy: true})
 	if s == nil {
 		time.Sleep(retryInterval)
 		return

@@ -55,7 +55,7 @@ func (s *Session) resumeCheckpoint(ctx context.Context, checkpointID string) boo
 	resumed.readFaultCounts()
 	operation := resumed.newOperation(history.Resume)
 	err := resumed.runCall(ctx, operation, func(ctx context.Context) error {
-		mount, err := resumed.Executor.Client.Mount(ctx, s.workspace, resumed.path, client.MountOptions{Checkpoint: checkpointID, Complete: s.mustBeComplete})
+		mount, err := resumed.Executor.Client.Mount(ctx, s.workspace, resumed.path, client.MountOptions{Checkpoint: checkpointID, Lazy: !s.mustBeComplete})
 		operation.Generation, resumed.isComplete = mount.Generation, s.mustBeComplete || mount.Complete
 		return err
 	})

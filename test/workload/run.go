@@ -29,7 +29,7 @@ func (d *Driver) sleepBriefly() {
 
 // playRun mounts workspace and repeats step, which ends the run by returning false.
 func (d *Driver) playRun(ctx context.Context, workspace string, step func(*Session) bool) {
-	s := d.OpenSession(ctx, workspace, client.MountOptions{Complete: d.Random.IntN(4) == 0})
+	s := d.OpenSession(ctx, workspace, client.MountOptions{Lazy: d.Random.IntN(4) != 0})
 	if s == nil {
 		time.Sleep(retryInterval)
 		return
@@ -74,7 +74,7 @@ func (s *Session) checkCommitToFork(ctx context.Context) bool {
 		if _, err := s.Executor.Client.Commit(ctx, s.path, client.CommitOptions{ToFork: name}); err != nil {
 			return err
 		}
-		_, err := s.Executor.Client.Mount(ctx, name, path, client.MountOptions{ReadOnly: true, Complete: s.mustBeComplete})
+		_, err := s.Executor.Client.Mount(ctx, name, path, client.MountOptions{ReadOnly: true, Lazy: !s.mustBeComplete})
 		return err
 	})
 	if err == nil {
@@ -152,7 +152,7 @@ func (d *Driver) chooseOldGeneration(ctx context.Context, workspace string) uint
 // PlayHistoricalRun edits an old generation, whose commit must conflict with all that happened since.
 func (d *Driver) PlayHistoricalRun(ctx context.Context, workspace string) {
 	if generation := d.chooseOldGeneration(ctx, workspace); generation != 0 {
-		if s := d.OpenSession(ctx, workspace, client.MountOptions{Generation: generation, Complete: d.Random.IntN(4) == 0}); s != nil {
+		if s := d.OpenSession(ctx, workspace, client.MountOptions{Generation: generation, Lazy: d.Random.IntN(4) != 0}); s != nil {
 			d.sleepBriefly()
 			s.PlayEditStep(ctx)
 			s.Close(ctx)
@@ -193,7 +193,7 @@ func (d *Driver) PlayFork(ctx context.Context, workspace string) {
 		return
 	}
 	d.sleepBriefly()
-	if s := d.openSession(ctx, workspace, name, generation, client.MountOptions{ReadOnly: true}); s != nil {
+	if s := d.openSession(ctx, workspace, name, generation, client.MountOptions{ReadOnly: true, Lazy: true}); s != nil {
 		s.Close(ctx)
 	}
 	// A fork that stays is harmless, and verify reads it at the end.

@@ -151,7 +151,7 @@ func (d *Driver) OpenSession(ctx context.Context, workspace string, options clie
 
 // openSession mounts mounted, which is workspace itself or a fork of its generation forkedGeneration.
 func (d *Driver) openSession(ctx context.Context, workspace, mounted string, forkedGeneration uint64, options client.MountOptions) *Session {
-	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), reference: d.NewPath(), mustBeComplete: options.Complete}
+	s := &Session{Driver: d, workspace: workspace, path: d.NewPath(), reference: d.NewPath(), mustBeComplete: !options.Lazy}
 	if s.firstPath = s.path; !s.mountWorkspace(ctx, mounted, forkedGeneration, options) {
 		s.Close(ctx)
 		return nil

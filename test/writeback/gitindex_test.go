@@ -180,7 +180,7 @@ func testRandomGitHistory(t *testing.T, cluster *testcluster.Cluster) {
 		const firstStep = "if test -s $name; then " + editInvisibly + "fi"
 		for range 10 {
 			history += "# mount\n"
-			r := w.mountWith(random.IntN(2), client.MountOptions{Complete: random.IntN(2) == 0})
+			r := w.mountWith(random.IntN(2), client.MountOptions{Lazy: random.IntN(2) != 0})
 			runStep(r, []string{firstStep, ":"}[random.IntN(2)])
 			for range random.IntN(6) {
 				runStep(r, steps[random.IntN(len(steps))])

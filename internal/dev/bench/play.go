@@ -124,7 +124,7 @@ func (r *activeRun) executeOnce(ctx context.Context) error {
 	mount, err := retryCall(ctx, r.target.RetryTimeout, &r.RetryCount, func() (client.Mount, error) {
 		directory := filepath.Join(r.target.ScratchDirectory, fmt.Sprint(r.mountCount.Add(1)))
 		execution.MountStart, execution.KnownGeneration = time.Since(r.start), r.witness.generations[r.plan.workspace].Load()
-		mount, err := r.executor.Mount(ctx, r.workspace, directory, client.MountOptions{Lazy: r.traffic.Lazy, Complete: r.traffic.Complete})
+		mount, err := r.executor.Mount(ctx, r.workspace, directory, client.MountOptions{Lazy: r.traffic.Lazy})
 		if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
 			r.directories = append(r.directories, directory)
 		}

@@ -72,7 +72,6 @@ type Traffic struct {
 	MeanRunTime time.Duration `json:"mean_run_time_ns"`
 	Placement   Placement     `json:"placement"`
 	Lazy        bool          `json:"lazy"`
-	Complete    bool          `json:"complete,omitempty"`
 	// Profile is ProfileReference if it is empty.
 	Profile Profile `json:"profile,omitempty"`
 	// StepGap is the time between the steps of an agent's reads.

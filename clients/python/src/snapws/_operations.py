@@ -182,7 +182,6 @@ def mount(
     generation: int = 0,
     read_only: bool = False,
     lazy: bool = False,
-    complete: bool = False,
     size_limit: int = 0,
     owner: tuple[int, int] | None = None,
     labels: Mapping[str, str] | None = None,
@@ -196,7 +195,7 @@ def mount(
     """Mount a private snapshot of a generation (0 for the newest).
 
     directory must be absent or empty, and defaults to a new one in the temporary directory.
-    Content that the cache lacks arrives on demand, which lazy also means. complete waits for all of it.
+    It returns when every byte is local. With lazy it returns earlier, and content arrives on demand.
     Writes beyond size_limit bytes fail with ENOSPC. 0 is the executor's default.
     owner is the UID and GID of the files, and defaults to the caller.
     mount_socket is where to create a socket for the run, which serves only this mount and its workspace.
@@ -218,7 +217,6 @@ def mount(
         "generation": generation,
         "readOnly": read_only,
         "lazy": lazy,
-        "complete": complete,
         "sizeLimit": size_limit,
         "owner": owner and {"uid": owner[0], "gid": owner[1]},
         "labels": dict(labels or {}),

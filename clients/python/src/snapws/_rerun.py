@@ -24,7 +24,6 @@ class MountOptions(TypedDict, total=False):
     generation: int
     read_only: bool
     lazy: bool
-    complete: bool
     size_limit: int
     owner: tuple[int, int]
     labels: Mapping[str, str]
