@@ -8,7 +8,7 @@ One run could fill the executor's disk, after which every other run's commit gav
 | tmpfs | Changes would not survive a reboot. |
 | Poll the upper directory | Nothing makes an open file's writes fail with `ENOSPC` afterwards, and nothing holds while the executor is down. Rejected on paper. |
 | A fully allocated ext4 image for each mount | Never loses a write, but only three mounts of the default limit fit. |
-| **A sparse ext4 image for each mount, reused through a pool** | Chosen. |
+| **A sparse ext4 image for each mount, created ahead in a pool** | Chosen. Reusing the images [kept purged content](bugs/purged-content-in-reused-volume.md); the costs below were measured with reuse. |
 
 A balloon file would set the limit within a volume at the cost of touching every block group. ext4's `reserved_clusters` setting does the same with one write, binds root,
 and counts buffered writes. That makes it cheap enough to divide the disk's free space among the volumes many times a second.

@@ -209,7 +209,7 @@ func TestPurgedContentIsInNoFileOfAnyNode(t *testing.T) {
 	head := f.commitFiles(first, "ws", "", map[string]string{"coded": "", "packed": "", "inline": ""})
 	before := fmt.Sprint("--before=", head)
 	f.Create("unrelated", "")
-	f.Mount(first, "unrelated", client.MountOptions{Lazy: true}) // It may reuse a volume that had the secrets, and must delay nothing.
+	f.Mount(first, "unrelated", client.MountOptions{Lazy: true}) // It must not get a volume that had the secrets, and must delay nothing.
 	f.waitForReplicas()
 
 	// One storage node has its state in tables, and a copy of it set aside, as after corruption.

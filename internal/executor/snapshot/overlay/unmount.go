@@ -152,7 +152,7 @@ func (m *mount) releasePin(ended *volume.Volume) {
 
 // remove deletes the mount's files, and closes it.
 func (m *mount) remove() error {
-	if m.volume != nil && m.pin >= 0 {
+	if m.volume != nil {
 		m.volume.Detach()
 	}
 	err := m.backend.state.Remove(m.id)

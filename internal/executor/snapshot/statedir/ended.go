@@ -1,19 +1,17 @@
 package statedir
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 )
 
-// ListEndedPaths returns the files of ended mounts under path that are still being deleted.
-func ListEndedPaths(path string) (endedPaths []string) {
-	for directory, prefix := range map[string]string{"mounts": endedPrefix, "trash": ""} {
-		entries, _ := os.ReadDir(filepath.Join(path, directory)) // Open has created it.
-		for _, entry := range entries {
-			if strings.HasPrefix(entry.Name(), prefix) {
-				endedPaths = append(endedPaths, filepath.Join(path, directory, entry.Name()))
-			}
+// ListEndedPaths returns the files of ended mounts that are still being deleted. root has one Directory for each backend.
+func ListEndedPaths(root string) (endedPaths []string) {
+	for _, pattern := range []string{"*/mounts/" + EndedPrefix + "*", "*/volumes/" + EndedPrefix + "*", "*/trash/*"} {
+		matches, _ := fs.Glob(os.DirFS(root), pattern) // The pattern is valid.
+		for _, match := range matches {
+			endedPaths = append(endedPaths, filepath.Join(root, match))
 		}
 	}
 	return endedPaths

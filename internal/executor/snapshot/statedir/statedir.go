@@ -19,8 +19,8 @@ import (
 	"github.com/quillfern/snapws/internal/format/id"
 )
 
-// endedPrefix starts the name of an ended mount's directory under mounts/.
-const endedPrefix = "ended-"
+// EndedPrefix starts the name of an ended mount's directory under mounts/, and of its image under volumes/.
+const EndedPrefix = "ended-"
 
 // Directory holds mounts/ID for each mount, and trash/.
 type Directory struct {
@@ -73,7 +73,7 @@ func Open(path string) (*Directory, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, endedPrefix) {
+		if strings.HasPrefix(name, EndedPrefix) {
 			d.endedPaths = append(d.endedPaths, filepath.Join(mounts.Name(), name))
 		}
 	}
@@ -98,7 +98,7 @@ func (d *Directory) GetPath(mountID id.Mount) string {
 // It renames the directory in place. A rename into another directory takes a lock of the whole file system,
 // which overlayfs holds while it waits for the FUSE server of any executor there. See journal/partial-failures.md.
 func (d *Directory) Remove(mountID id.Mount) error {
-	endedPath := filepath.Join(d.path, "mounts", endedPrefix+id.New[id.Mount]().String())
+	endedPath := filepath.Join(d.path, "mounts", EndedPrefix+id.New[id.Mount]().String())
 	if err := unix.Rename(d.GetPath(mountID), endedPath); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -64,7 +64,7 @@ func getUsedBytes(status *unix.Statfs_t) int64 { return int64(status.Blocks-stat
 
 // SetLimit lets the volume hold sizeLimit bytes, as far as the disk has room. With 0, only its capacity bounds it.
 func (v *Volume) SetLimit(sizeLimit int64) error {
-	if v.emptyInodeCount == 0 {
+	if !v.hasInodeReserve {
 		v.reserveInodes()
 	}
 	status, err := v.getStatus()
@@ -92,7 +92,7 @@ func (v *Volume) getByteLimit(status *unix.Statfs_t) int64 {
 	return v.sizeLimit
 }
 
-// requestRebalanceIfLow is for an event that frees little space. A rebalance examines every active volume, and with much headroom the periodic one suffices.
+// requestRebalanceIfLow is for an event that frees space. A rebalance examines every active volume, and with much headroom the periodic one suffices.
 func (p *Pool) requestRebalanceIfLow() {
 	p.limitMutex.Lock()
 	defer p.limitMutex.Unlock()

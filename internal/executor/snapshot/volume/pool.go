@@ -14,27 +14,27 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 )
 
 const (
 	// minSpareCount volumes are kept ready for the default limit, and for the last other one.
 	minSpareCount = 4
 	maxSpareCount = 256
-	// A used volume has a name and may hold deleted content, so it is destroyed if it is not needed again within spareTimeout.
+	// A spare of any other capacity is destroyed after spareTimeout.
 	spareTimeout = 10 * time.Second
-	// A volume whose data grew beyond maxReusedBytes is destroyed, which costs less than deleting its files.
-	maxReusedBytes = 8 << 20
 )
 
-// Pool creates volumes ahead of their use, reuses them, and divides the data directory's free space among them.
+// Pool creates volumes ahead of their use, and divides the data directory's free space among them.
 type Pool struct {
-	// directory holds the images of spare volumes.
+	// directory holds the images of spare and ended volumes.
 	directory       string
 	fileSystemBytes int64
 
 	mutex     sync.Mutex
 	templates map[capacity]func() (template, error)
-	// spares is in the order of release.
+	// spares is in the order of creation.
 	spares []*Volume
 	// Spares are created for these capacities, unless they are 0.
 	defaultCapacity, lastCapacity capacity
@@ -185,30 +185,19 @@ func (p *Pool) Reopen(imagePath string) (*Volume, error) {
 }
 
 // Detach takes the volume of an ended mount out of its private directory, which the caller then removes. Release must follow.
+// Until then the image has a name that statedir.ListEndedPaths reports, so that a purge waits for it.
 func (v *Volume) Detach() {
 	v.pool.deactivate(v)
-	if status, err := v.getStatus(); err == nil && v.emptyInodeCount != 0 && max(getUsedBytes(&status), v.getAllocatedDataBytes()) <= maxReusedBytes {
-		if path := filepath.Join(v.pool.directory, rand.Text()); v.linkImage(path) == nil {
-			v.sparePath = path
-		}
+	if path := filepath.Join(v.pool.directory, statedir.EndedPrefix+rand.Text()); v.linkImage(path) == nil {
+		v.endedPath = path
 	}
 }
 
-// Release reuses or destroys a detached volume, once its overlay is closed. It may wait for the disk.
+// Release destroys a detached volume, once its overlay is closed. It may wait for the disk.
+// No other mount may get the volume, because its journal and free blocks keep the content of deleted files.
 func (v *Volume) Release() {
-	p := v.pool
-	if v.sparePath != "" && v.removeRunsExcept("") == nil && v.CheckIntegrity() == nil {
-		// An inode that remains is open in some process, which could still write to it.
-		for delay := time.Millisecond; delay < 100*time.Millisecond; delay *= 2 {
-			if status, err := v.getStatus(); err == nil && status.Ffree == v.emptyInodeCount && p.addSpare(v) {
-				p.requestRebalanceIfLow()
-				return
-			}
-			time.Sleep(delay) // The device server may be about to close the overlay.
-		}
-	}
 	v.destroy()
-	notify(p.rebalanceRequests)
+	v.pool.requestRebalanceIfLow()
 }
 
 func (p *Pool) addSpare(v *Volume) bool {
@@ -240,7 +229,7 @@ func (p *Pool) maintainSpares() {
 		case <-p.refillRequests:
 		case now := <-ticks:
 			p.destroySpares(func(v *Volume) bool {
-				isNeeded := v.sparePath == "" && (v.capacity == p.defaultCapacity || v.capacity == p.lastCapacity)
+				isNeeded := v.capacity == p.defaultCapacity || v.capacity == p.lastCapacity
 				return !isNeeded && now.Sub(v.idleSince) > spareTimeout
 			})
 		}

@@ -7,9 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 )
 
 func TestGetShare(t *testing.T) {
@@ -44,36 +43,24 @@ func TestOpenSettingShowsLaterErrors(t *testing.T) {
 	require.ErrorContains(t, v.CheckIntegrity(), "writes to the mount were lost")
 }
 
-func TestVolumeIsReusedOnlyIfNoFileIsOpen(t *testing.T) {
-	directory := t.TempDir()
-	pool, err := Open(filepath.Join(directory, "volumes"))
+func TestEndedVolumeIsListedUntilItIsDestroyed(t *testing.T) {
+	root := t.TempDir()
+	pool, err := Open(filepath.Join(root, "overlay", "volumes"))
 	require.NoError(t, err)
 	defer pool.Close()
 	if err := pool.Prepare(0); err != nil {
 		t.Skip(err)
 	}
-	for name, staysOpen := range map[string]bool{"closed": false, "open": true} {
-		v, err := pool.Acquire(filepath.Join(directory, name), 4<<20, false)
-		require.NoError(t, err)
-		run, err := v.OpenRunDirectory(name)
-		require.NoError(t, err)
-		file, err := os.Create(snapshot.GetDescriptorPath(run) + "/secret")
-		require.NoError(t, err)
-		require.NoError(t, unix.Close(run))
-		if !staysOpen {
-			require.NoError(t, file.Close())
-		}
-		v.Detach()
-		v.Release()
-		file.Close()
-		isSpare := false
-		pool.destroySpares(func(spare *Volume) bool {
-			if spare == v {
-				entries, err := os.ReadDir(snapshot.GetDescriptorPath(v.runs))
-				isSpare = err == nil && len(entries) == 0
-			}
-			return false
-		})
-		require.Equal(t, !staysOpen, isSpare, name)
-	}
+	imagePath := filepath.Join(root, "image")
+	v, err := pool.Acquire(imagePath, 4<<20, false)
+	require.NoError(t, err)
+	v.Detach()
+	require.NoError(t, os.Remove(imagePath))
+	require.Len(t, statedir.ListEndedPaths(root), 1)
+	v.Release()
+	require.Empty(t, statedir.ListEndedPaths(root))
+	require.True(t, v.IsDeleted())
+	next, err := pool.Acquire(imagePath, 4<<20, false)
+	require.NoError(t, err)
+	require.NotSame(t, v, next, "the free blocks of a used volume have the content of its deleted files")
 }

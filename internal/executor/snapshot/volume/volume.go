@@ -40,9 +40,11 @@ const (
 	errorState            = 2
 
 	detachTimeout = 5 * time.Second
+	// largeImageBytes is the size of data from which destroy frees an image's blocks itself.
+	largeImageBytes = 8 << 20
 )
 
-// Volume is a file system that serves one mount at a time. Its invariants:
+// Volume is a file system that serves one mount. Its invariants:
 //
 //   - An image is attached to at most one loop device, which holds the image's file lock.
 //   - The file system is in no mount table. It lasts as long as this process or an overlay refers to it.
@@ -63,11 +65,11 @@ type Volume struct {
 	runs int
 	// settings holds the files of openSettingModes.
 	settings map[string]*os.File
-	// sparePath is the image's name while it waits for reuse. A new image has none.
-	sparePath string
+	// endedPath is the image's name between Detach and Release. A spare has no name.
+	endedPath string
 	idleSince time.Time
-	// emptyInodeCount is the number of free inodes without a mount, or 0 if that is unknown.
-	emptyInodeCount uint64
+	// hasInodeReserve says that this process has created the files of reserveInodes, and has not deleted them.
+	hasInodeReserve bool
 
 	// The pool's limitMutex guards these fields.
 	sizeLimit, allowedBytes int64
@@ -101,12 +103,11 @@ func (p *Pool) createVolume(c capacity) (_ *Volume, err error) {
 		return nil, err
 	}
 	v.reserveInodes()
+	v.hasInodeReserve = true
 	p.limitMutex.Lock()
 	p.preallocate(v)
 	p.limitMutex.Unlock()
-	status, err := v.getStatus()
-	v.emptyInodeCount = status.Ffree
-	return v, err
+	return v, nil
 }
 
 // attach mounts the image, or joins the file system that an overlay of an earlier process still uses.
@@ -191,7 +192,7 @@ func (v *Volume) PrepareRemount(name string) error {
 	for index := range reservedInodeCount {
 		_ = unix.Unlinkat(v.mount, "reserve"+strconv.Itoa(index), 0) // It may never have reached the disk.
 	}
-	v.emptyInodeCount = 0
+	v.hasInodeReserve = false
 	return errors.Join(v.removeRunsExcept(name), v.writeSetting("reserved_clusters", 0))
 }
 
@@ -251,30 +252,23 @@ func (v *Volume) IsDeleted() bool {
 	return unix.Fstat(int(v.image.Fd()), &stat) != nil || stat.Nlink == 0
 }
 
-// linkImage gives the image a name, and removes the one that it had as a spare. A rename would take a lock of the whole file system.
+// linkImage gives the image a name. A rename would take a lock of the whole file system.
 func (v *Volume) linkImage(path string) error {
 	if err := unix.Linkat(unix.AT_FDCWD, snapshot.GetDescriptorPath(int(v.image.Fd())), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW); err != nil {
 		return fmt.Errorf("link a volume at %q: %w", path, err)
 	}
-	return v.removeSparePath()
-}
-
-func (v *Volume) removeSparePath() (err error) {
-	if v.sparePath != "" {
-		err = os.Remove(v.sparePath)
-	}
-	v.sparePath = ""
-	return err
+	return nil
 }
 
 // destroy frees a large image's blocks at once, even if another mount namespace still refers to the file system.
 func (v *Volume) destroy() {
-	_ = v.removeSparePath() // The next Open removes it.
-	if v.getAllocatedDataBytes() > maxReusedBytes && unix.IoctlSetPointerInt(v.runs, shutdownRequest, shutdownNoFlush) == nil {
+	if v.getAllocatedDataBytes() > largeImageBytes && unix.IoctlSetPointerInt(v.runs, shutdownRequest, shutdownNoFlush) == nil {
 		// The last close frees them too.
 		_ = unix.Fallocate(int(v.image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, blockSize, v.capacity.getImageSize())
 	}
-	v.Close()
+	if v.Close(); v.endedPath != "" {
+		_ = os.Remove(v.endedPath) // The next Open removes it.
+	}
 }
 
 // Close leaves the image as it is.
