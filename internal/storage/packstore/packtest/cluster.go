@@ -45,6 +45,7 @@ type Cluster struct {
 	authority  *identity.Authority
 	membership atomic.Pointer[pb.Membership]
 	clock      atomic.Int64
+	users      userGroup
 
 	mutex   sync.Mutex
 	machine *state.Machine
@@ -58,8 +59,11 @@ func Start(t testing.TB, nodeCount int, config packstore.Config) *Cluster {
 	require.NoError(t, err)
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, database.Close()) })
 	c := &Cluster{t: t, config: config, authority: authority, Database: database, machine: state.NewMachine()}
+	t.Cleanup(func() {
+		c.users.closeAndWait()
+		require.NoError(t, database.Close())
+	})
 	c.membership.Store(&pb.Membership{})
 	for range nodeCount {
 		c.AddNode(pb.MemberStatus_MEMBER_STATUS_VOTER)
@@ -111,6 +115,10 @@ func (c *Cluster) ReadIndex(context.Context) (uint64, error) { return 1, nil }
 
 // ReadState calls read with a snapshot.
 func (c *Cluster) ReadState(read func(*state.View) error) error {
+	if !c.users.add() {
+		return errClosed
+	}
+	defer c.users.running.Done()
 	snapshot := c.Database.NewSnapshot()
 	defer snapshot.Close()
 	return read(state.NewView(snapshot))
@@ -123,6 +131,10 @@ func (c *Cluster) ReadCatalog(read func(packstore.Catalog) error) error {
 
 // Submit applies a command, and returns a refusal as an error.
 func (c *Cluster) Submit(_ context.Context, command *pb.Command) (*pb.Result, error) {
+	if !c.users.add() {
+		return nil, errClosed
+	}
+	defer c.users.running.Done()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.BeforeApply != nil {

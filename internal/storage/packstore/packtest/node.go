@@ -136,6 +136,10 @@ func IsRangeRead(request *http.Request) bool {
 }
 
 func (n *Node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !n.users.add() {
+		panic(http.ErrAbortHandler)
+	}
+	defer n.users.running.Done()
 	if IsRangeRead(request) {
 		n.ReadCount.Add(1)
 	}
