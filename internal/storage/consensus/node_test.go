@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -79,15 +82,22 @@ func TestSnapshotResumesAndHoldsBackTruncation(t *testing.T) {
 		c.propose(100)
 		return getCompactedIndex(t, leader) > 1
 	})
-	var openCount, tableCount atomic.Int64
-	var isBlocked atomic.Bool
-	isBlocked.Store(true)
+	var tableCount atomic.Int64
+	var mutex sync.Mutex
+	var sourceIDs []uint64
+	blocked, unblock := context.WithCancel(t.Context())
+	defer unblock()
 	for _, m := range c.members {
 		m.intercept.Store(new(func(request *http.Request) bool {
 			if request.URL.Path == snapshotOpenPath {
-				openCount.Add(1)
+				mutex.Lock()
+				defer mutex.Unlock()
+				sourceIDs = append(sourceIDs, m.member.GetId())
+			} else if request.URL.Path == snapshotTablePath && blocked.Err() == nil && tableCount.Add(1) > 3 {
+				<-blocked.Done() // While a request is in flight, the offer of a new leader starts no other download.
+				return false
 			}
-			return request.URL.Path != snapshotTablePath || tableCount.Add(1) <= 3 || !isBlocked.Load()
+			return true
 		}))
 	}
 	wiped := c.listFollowers()[0]
@@ -103,12 +113,12 @@ func TestSnapshotResumesAndHoldsBackTruncation(t *testing.T) {
 	c.kill(wiped)
 	c.propose(200)
 	require.LessOrEqual(t, getCompactedIndex(t, c.members[progress.GetSourceId()-1]), progress.GetApplied().GetPosition().GetIndex())
-	isBlocked.Store(false)
+	unblock()
 	c.start(wiped)
 	c.checkState(wiped)
-	if c.findLeader().member.GetId() == progress.GetSourceId() {
-		require.EqualValues(t, 1, openCount.Load())
-	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.Equal(t, slices.Compact(slices.Clone(sourceIDs)), sourceIDs, "only another leader may start the download again")
 }
 
 func TestMinorityRefusesReadsAndProposals(t *testing.T) {
