@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -269,6 +270,7 @@ func (c *Cluster) cleanUp() {
 		for _, node := range c.ListNodes() {
 			c.t.Logf("end of the log of %s:\n%s", node.Name, node.readLogTail())
 		}
+		c.saveLogs()
 	}
 	require.NoError(c.t, DetachMounts(c.Directory))
 	if c.t.Failed() && os.Getenv("SNAPWS_KEEP") == "1" {
@@ -276,6 +278,21 @@ func (c *Cluster) cleanUp() {
 		return
 	}
 	removeTree(c.t, c.Directory)
+}
+
+// saveLogs copies the nodes' logs into $SNAPWS_LOG_DIRECTORY, if that is set.
+func (c *Cluster) saveLogs() {
+	root := os.Getenv("SNAPWS_LOG_DIRECTORY")
+	if root == "" {
+		return
+	}
+	directory := filepath.Join(root, filepath.Base(c.Directory))
+	assert.NoError(c.t, os.MkdirAll(directory, 0o755))
+	for _, node := range c.ListNodes() {
+		data, _ := os.ReadFile(node.LogFile) // A node that never started has no log.
+		assert.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Name+".log"), data, 0o644))
+	}
+	c.t.Logf("the whole logs are in %s", directory)
 }
 
 // removeTree also removes directories that their owner cannot write.
