@@ -48,7 +48,7 @@ credentials file. To restore, give the backup's name to 'cluster init' or 'dev u
 				return &partialFailure{apierror.New(apierror.NotFound, "backup %s lacks the unreadable chunks of %d pack(s) of which storage has no intact copy; "+
 					"'snapws verify' lists the affected files", summary.Name, count), summary}
 			}
-			return a.printResult(summary, func(out *textWriter) {
+			return a.printApplied(summary, func(out *textWriter) {
 				out.printLine("Created backup %s (%s written)", summary.Name, humanize.Bytes(uint64(summary.WrittenBytes)))
 				if count := len(summary.LostPacks); count > 0 {
 					out.printLine("It lacks %d pack(s) that the cluster has lost. 'snapws verify' lists the affected files.", count)

@@ -55,7 +55,7 @@ snapws checkpoint --delete 0123456789abcdef0123456789abcdef`,
 			if err != nil {
 				return err
 			}
-			return a.printResult(deleted, func(out *textWriter) { out.printLine("Deleted checkpoint %s of %s", deleted.ID, deleted.Workspace) })
+			return a.printApplied(deleted, func(out *textWriter) { out.printLine("Deleted checkpoint %s of %s", deleted.ID, deleted.Workspace) })
 		})
 	addTTLFlag(command.Flags(), &options.TTL, "keep the checkpoint for this `duration` (default the cluster's retention)")
 	addNameFlag(command.Flags(), &listedWorkspace, "list", "list the checkpoints of workspace `WS`")
@@ -67,7 +67,7 @@ func (a *app) printCheckpoint(result client.CheckpointResult, err error) error {
 	if err != nil {
 		return err
 	}
-	return a.printResult(result, func(out *textWriter) {
+	return a.printApplied(result, func(out *textWriter) {
 		out.printSkipped(result.Skipped)
 		out.printLine("Made checkpoint %s of %s, which lasts until %s", result.ID, result.Workspace, formatTime(result.ExpiresTime))
 	})
@@ -98,7 +98,7 @@ func (a *app) newRenewCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printResult(mount, func(out *textWriter) {
+			return a.printApplied(mount, func(out *textWriter) {
 				if mount.TTLSeconds == 0 {
 					out.printLine("%s has no TTL", formatPath(mount.Path))
 				} else {

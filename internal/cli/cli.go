@@ -118,7 +118,7 @@ Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
 		var text strings.Builder
 		command.SetOut(&text)
 		printHelp(command, arguments)
-		_ = writeJSON(map[string]string{"help": text.String()}) // A help function cannot fail.
+		_ = writeJSON(os.Stdout, map[string]string{"help": text.String()}) // A help function cannot fail.
 	})
 	return root
 }

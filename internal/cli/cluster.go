@@ -87,7 +87,7 @@ Storage also runs them by itself, at a limited rate.`, "snapws gc\nsnapws gc not
 			if err != nil {
 				return err
 			}
-			return a.printResult(map[string]any{"freed_bytes": freedBytes}, func(out *textWriter) {
+			return a.printApplied(map[string]any{"freed_bytes": freedBytes}, func(out *textWriter) {
 				out.printLine("Freed %s", humanize.Bytes(uint64(max(freedBytes, 0))))
 			})
 		})

@@ -110,7 +110,7 @@ Its data stays in the directory. A mount with unsaved changes returns at the nex
 			if err != nil && (cluster != nil || !apierror.HasCode(err, apierror.NotFound)) {
 				return err
 			}
-			return a.printResult(map[string]any{"kept_paths": keptPaths}, func(out *textWriter) {
+			return a.printApplied(map[string]any{"kept_paths": keptPaths}, func(out *textWriter) {
 				for _, path := range keptPaths {
 					out.printLine("%s was busy or has unsaved changes, and returns at the next 'dev up'", formatPath(path))
 				}

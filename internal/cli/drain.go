@@ -66,7 +66,7 @@ func (a *app) printDrain(report drainReport, err error) error {
 	} else if err != nil && a.json {
 		return &partialFailure{err, report}
 	}
-	printErr := a.printResult(report, func(out *textWriter) {
+	printErr := a.printApplied(report, func(out *textWriter) {
 		out.printLine("draining: %t; mounts: %d", report.Draining, report.MountCount)
 		for _, made := range report.Checkpoints {
 			out.printLine("%s\t%s\t%s\t%s", formatPath(made.Path), made.Workspace, made.Checkpoint, formatLabels(made.Labels))
@@ -95,7 +95,7 @@ mounted or renewed within its TTL.`, "snapws cleanup --older-than 6h\nsnapws cle
 			if err != nil {
 				return err
 			}
-			return a.printResult(result, func(out *textWriter) {
+			return a.printApplied(result, func(out *textWriter) {
 				out.printLine("unmounted %d, kept %d", len(result.Unmounted), len(result.Kept))
 				for _, mount := range result.Kept {
 					out.printLine("%s\t%s", formatPath(mount.Path), mount.Message)

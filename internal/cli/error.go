@@ -78,7 +78,7 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 			_ = decoder.Decode(&fields)
 		}
 		fields["error"] = report
-		if writeJSON(fields) == nil {
+		if writeJSON(os.Stdout, fields) == nil {
 			return getExitCode(report.Code)
 		}
 	}

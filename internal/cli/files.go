@@ -110,7 +110,7 @@ func (a *app) printCommitted(result client.CommitResult, err error) error {
 	if err != nil {
 		return err
 	}
-	return a.printResult(result, func(out *textWriter) {
+	return a.printApplied(result, func(out *textWriter) {
 		if out.printSkipped(result.Skipped); result.Changed {
 			out.printLine("Committed generation %d of %s", result.Generation, result.Workspace)
 		} else {

@@ -71,7 +71,7 @@ func (a *app) newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printResult(result, func(out *textWriter) { out.printLine("Restored as generation %d", result.Generation) })
+			return a.printApplied(result, func(out *textWriter) { out.printLine("Restored as generation %d", result.Generation) })
 		})
 	addRequestIDFlag(command.Flags(), &options.RequestID)
 	return command

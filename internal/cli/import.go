@@ -47,7 +47,7 @@ failed. It exits 1 if one is different or failed.`,
 				return err
 			}
 			isComplete := !slices.ContainsFunc(outcomes, func(outcome importOutcome) bool { return outcome.Error != "" })
-			err = a.printResult(map[string]any{"ok": isComplete, "workspaces": outcomes}, func(out *textWriter) {
+			err = a.printApplied(map[string]any{"ok": isComplete, "workspaces": outcomes}, func(out *textWriter) {
 				for _, outcome := range outcomes {
 					out.printLine("%-9s  %s\t%s", outcome.Status, outcome.Workspace, outcome.Error)
 					out.printSkipped(outcome.Skipped)

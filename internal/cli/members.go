@@ -108,7 +108,7 @@ func (a *app) newMembershipCommand(usage, description, example string,
 		for _, member := range membership.GetMembers() {
 			names = append(names, member.GetName())
 		}
-		return a.printResult(map[string]any{"members": names}, func(out *textWriter) {
+		return a.printApplied(map[string]any{"members": names}, func(out *textWriter) {
 			out.printLine("The cluster has %d storage nodes: %q", len(names), names)
 		})
 	})

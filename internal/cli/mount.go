@@ -27,7 +27,7 @@ snapws mount notes /srv/run-42 --owner 1000:1000 --label run=42`,
 			if err != nil {
 				return err
 			}
-			return a.printResult(mount, func(out *textWriter) {
+			return a.printApplied(mount, func(out *textWriter) {
 				out.printLine("Mounted generation %d of %s at %s", mount.Generation, mount.Workspace, formatPath(mount.Path))
 			})
 		})
@@ -98,7 +98,7 @@ snapws rebase /tmp/notes --ours plan.md --theirs data.db`,
 			if err != nil {
 				return err
 			}
-			return a.printResult(result, func(out *textWriter) {
+			return a.printApplied(result, func(out *textWriter) {
 				out.printSkipped(result.Skipped)
 				out.printLine("Rebased onto generation %d", result.Generation)
 			})
@@ -121,7 +121,7 @@ snapws unmount /tmp/notes --discard`,
 			if err := executor.Unmount(ctx, arguments[0], options); err != nil {
 				return err
 			}
-			return a.printResult(struct{}{}, func(out *textWriter) { out.printLine("Unmounted %s", formatPath(arguments[0])) })
+			return a.printApplied(struct{}{}, func(out *textWriter) { out.printLine("Unmounted %s", formatPath(arguments[0])) })
 		})
 	command.Flags().BoolVar(&options.Discard, "discard", false, "drop uncommitted changes")
 	return command

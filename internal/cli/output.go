@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -17,10 +19,25 @@ import (
 // printResult prints value with --json, and otherwise calls printText.
 func (a *app) printResult(value any, printText func(out *textWriter)) error {
 	a.progress.clear()
-	if a.json {
-		return writeJSON(value)
+	return a.writeResult(os.Stdout, value, printText)
+}
+
+// printApplied is printResult for a command that has changed something. Every exit code except 0 would deny that,
+// so after a write error it prints the result on standard error, and returns nil.
+func (a *app) printApplied(value any, printText func(out *textWriter)) error {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // A write to a closed pipe then returns EPIPE.
+	if err := a.printResult(value, printText); err != nil {
+		fmt.Fprintf(os.Stderr, "snapws: the command was applied, and its result follows, because standard output failed: %v\n", err)
+		_ = a.writeResult(os.Stderr, value, printText) // The exit code is all that is left.
 	}
-	buffer := bufio.NewWriter(os.Stdout)
+	return nil
+}
+
+func (a *app) writeResult(file *os.File, value any, printText func(out *textWriter)) error {
+	if a.json {
+		return writeJSON(file, value)
+	}
+	buffer := bufio.NewWriter(file)
 	out := &textWriter{tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)}
 	printText(out)
 	_ = out.table.Flush() // buffer keeps the error.
@@ -76,10 +93,10 @@ func formatPath(path string) string {
 	return path
 }
 
-func writeJSON(value any) error {
+func writeJSON(file *os.File, value any) error {
 	data, err := encodeJSON(value)
 	if err == nil {
-		_, err = os.Stdout.Write(data)
+		_, err = file.Write(data)
 	}
 	return err
 }

@@ -58,7 +58,7 @@ func (a *app) writeIdentities(authority *provision.Authority, subjects []identit
 		}
 		issued = append(issued, issuedIdentity{subject.Name, subject.Role, subject.Zone, directory})
 	}
-	return a.printResult(map[string]any{"cluster_id": authority.ClusterID(), "nodes": issued}, func(out *textWriter) {
+	return a.printApplied(map[string]any{"cluster_id": authority.ClusterID(), "nodes": issued}, func(out *textWriter) {
 		out.printLine("NAME\tROLE\tZONE\tIDENTITY DIRECTORY")
 		for _, node := range issued {
 			out.printLine("%s\t%s\t%s\t%s", node.Name, string(node.Role), node.Zone, formatPath(node.IdentityDirectory))
@@ -116,7 +116,7 @@ start. Never run it again: a node that lost its disk, or joins later, is just st
 			if err := provision.Bootstrap(ctx, identityDirectory, dataDirectory, backupLocation); err != nil {
 				return err
 			}
-			return a.printResult(struct{}{}, func(out *textWriter) {
+			return a.printApplied(struct{}{}, func(out *textWriter) {
 				out.printLine("Bootstrapped. The cluster starts once all of its founding nodes are running.")
 			})
 		})
@@ -251,7 +251,7 @@ It is not needed while a majority runs, nor for nodes that return with empty dis
 			if err := consensus.DeclareLost(identityDirectory, names); err != nil {
 				return apierror.New(apierror.InvalidArgument, "%w", err)
 			}
-			return a.printResult(map[string]any{"lost": names}, func(out *textWriter) {
+			return a.printApplied(map[string]any{"lost": names}, func(out *textWriter) {
 				out.printLine("Recorded. Restart this node to apply it.\n\n" + dataLossWarning)
 			})
 		})

@@ -57,7 +57,7 @@ func (a *app) printPurged(result client.PurgeResult, err error) error {
 	if err != nil {
 		return err
 	}
-	return a.printResult(result, func(out *textWriter) {
+	return a.printApplied(result, func(out *textWriter) {
 		out.printLine("Purged %d generation(s)", result.PurgedGenerations)
 		if len(result.Remaining) == 0 {
 			out.printLine("The content is erased everywhere but in backups")

@@ -25,6 +25,6 @@ Use the identity of any storage node.`,
 			}); err != nil {
 				return err
 			}
-			return a.printResult(map[string]any{"revoked": arguments[0]}, func(out *textWriter) { out.printLine("Revoked %s", arguments[0]) })
+			return a.printApplied(map[string]any{"revoked": arguments[0]}, func(out *textWriter) { out.printLine("Revoked %s", arguments[0]) })
 		})
 }

@@ -133,7 +133,7 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	case a.json && err != nil:
 		return &partialFailure{err, report}
 	case a.json:
-		return writeJSON(report)
+		return a.printApplied(report, nil)
 	}
 	// Standard output belongs to the command.
 	for _, skipped := range report.Skipped {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,7 @@ if the executor stops; continue with --after.`,
 				if err != nil {
 					return err
 				}
-				if err := writeJSON(event); err != nil {
+				if err := writeJSON(os.Stdout, event); err != nil {
 					return err
 				}
 				if remainingCount--; remainingCount == 0 {

@@ -14,7 +14,7 @@ func (a *app) printCreated(result client.CreateResult, err error) error {
 	if err != nil {
 		return err
 	}
-	return a.printResult(result, func(out *textWriter) {
+	return a.printApplied(result, func(out *textWriter) {
 		out.printSkipped(result.Skipped)
 		out.printLine("Created %s at generation %d", result.Workspace, result.Generation)
 	})
@@ -25,7 +25,7 @@ func (a *app) printGeneration(format string, generation uint64, err error) error
 	if err != nil {
 		return err
 	}
-	return a.printResult(map[string]any{"generation": generation}, func(out *textWriter) { out.printLine(format, generation) })
+	return a.printApplied(map[string]any{"generation": generation}, func(out *textWriter) { out.printLine(format, generation) })
 }
 
 func (a *app) newCreateCommand() *cobra.Command {
@@ -115,7 +115,7 @@ unless it is purged. --purge also takes the workspace of that name that was dele
 			if err != nil {
 				return err
 			}
-			return a.printResult(workspace, func(out *textWriter) { out.printLine("Deleted %s; 'snapws undelete' recovers it", arguments[0]) })
+			return a.printApplied(workspace, func(out *textWriter) { out.printLine("Deleted %s; 'snapws undelete' recovers it", arguments[0]) })
 		})
 	command.Flags().BoolVar(&purges, "purge", false, "erase it now, as 'purge' erases generations")
 	return command
@@ -129,7 +129,7 @@ func (a *app) newUndeleteCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printResult(workspace, func(out *textWriter) {
+			return a.printApplied(workspace, func(out *textWriter) {
 				out.printLine("Recovered %s at generation %d", workspace.Name, workspace.Generation)
 			})
 		})
@@ -176,7 +176,11 @@ snapws config notes --max-bytes 2GB`,
 			if err != nil {
 				return err
 			}
-			return a.printResult(rules, func(out *textWriter) {
+			printRules := a.printResult
+			if changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil || mergeFlags != nil || maxBytes != nil {
+				printRules = a.printApplied
+			}
+			return printRules(rules, func(out *textWriter) {
 				var merge []string
 				for _, rule := range rules.Merge {
 					merge = append(merge, rule.Glob+"="+rule.Mode)
