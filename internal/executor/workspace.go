@@ -73,7 +73,21 @@ func (s *service) Restore(ctx context.Context, request *pb.RestoreRequest) (*pb.
 	if request.GetGeneration() == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "the generation to restore must be at least 1")
 	}
-	return s.writer.Restore(ctx, request, s.getAuthor(ctx))
+	return s.writer.Restore(ctx, request, s.getAuthor(ctx), s.pinRestoredTree)
+}
+
+// pinRestoredTree is a writeback.PinFunc.
+func (s *service) pinRestoredTree(ctx context.Context, open *pb.OpenMount) (id.Mount, manifest.Tree, error) {
+	p, err := s.openPin(ctx, open)
+	if err != nil {
+		return id.Mount{}, manifest.Tree{}, err
+	}
+	p.request.AcceptsOrphans = true
+	tree, err := s.fetcher.ReadTree(ctx, p.request)
+	if err != nil {
+		s.session.CloseMount(p.mountID)
+	}
+	return p.mountID, tree, err
 }
 
 func (s *service) Tag(ctx context.Context, request *pb.TagRequest) (*pb.GenerationResponse, error) {

@@ -87,10 +87,7 @@ func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspaces
 }
 
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
-	if err := s.waitForQueuedCommits(ctx, request.GetWorkspace()); err != nil {
-		return nil, err
-	}
-	return queryState(s.replica, func(view *state.View) (*pb.ReadLogResponse, error) { return view.ReadLog(request) })
+	return answerRead(ctx, s.replica, 0, request, (*state.View).ReadLog)
 }
 
 func (s *service) LookupRequest(ctx context.Context, request *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {

@@ -1038,8 +1038,8 @@ type RowRecord struct {
 	// changed the content, writer and other_generation describe that change, and time_writer wrote this row.
 	ContentGeneration uint64 `protobuf:"varint,10,opt,name=content_generation,json=contentGeneration,proto3" json:"content_generation,omitempty"`
 	TimeWriter        uint64 `protobuf:"varint,11,opt,name=time_writer,json=timeWriter,proto3" json:"time_writer,omitempty"`
-	// Since version 2. A staged time row that is also a guard: its stage creates the directory, which another commit created first.
-	GuardsContent bool `protobuf:"varint,12,opt,name=guards_content,json=guardsContent,proto3" json:"guards_content,omitempty"`
+	// Since version 2. The writer created the directory, which another commit had created first. A time row repeats this.
+	IsMergedCreation bool `protobuf:"varint,12,opt,name=is_merged_creation,json=isMergedCreation,proto3" json:"is_merged_creation,omitempty"`
 	// Since version 2. A commit's row keeps this for watch, because the replaced row can be collected.
 	Replaced      ReplacedEntry `protobuf:"varint,13,opt,name=replaced,proto3,enum=snapws.v1.ReplacedEntry" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1118,9 +1118,9 @@ func (x *RowRecord) GetTimeWriter() uint64 {
 	return 0
 }
 
-func (x *RowRecord) GetGuardsContent() bool {
+func (x *RowRecord) GetIsMergedCreation() bool {
 	if x != nil {
-		return x.GuardsContent
+		return x.IsMergedCreation
 	}
 	return false
 }
@@ -2307,7 +2307,7 @@ const file_state_proto_rawDesc = "" +
 	"\x05paths\x18\x05 \x01(\fR\x05paths\x12!\n" +
 	"\fstage_number\x18\x06 \x01(\x04R\vstageNumber\x12*\n" +
 	"\x11late_keyed_digest\x18\a \x01(\fR\x0flateKeyedDigest\x12\x1b\n" +
-	"\tkeyed_sum\x18\b \x01(\fR\bkeyedSum\"\xbe\x02\n" +
+	"\tkeyed_sum\x18\b \x01(\fR\bkeyedSum\"\xc5\x02\n" +
 	"\tRowRecord\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12)\n" +
@@ -2316,8 +2316,8 @@ const file_state_proto_rawDesc = "" +
 	"\x12content_generation\x18\n" +
 	" \x01(\x04R\x11contentGeneration\x12\x1f\n" +
 	"\vtime_writer\x18\v \x01(\x04R\n" +
-	"timeWriter\x12%\n" +
-	"\x0eguards_content\x18\f \x01(\bR\rguardsContent\x124\n" +
+	"timeWriter\x12,\n" +
+	"\x12is_merged_creation\x18\f \x01(\bR\x10isMergedCreation\x124\n" +
 	"\breplaced\x18\r \x01(\x0e2\x18.snapws.v1.ReplacedEntryR\breplaced\"\xc1\x03\n" +
 	"\rSummaryRecord\x12\x1f\n" +
 	"\vchild_count\x18\x01 \x01(\x03R\n" +

@@ -221,8 +221,9 @@ func (c *checker) replayCreator(operation *Operation) bool {
 	}
 	mount.save(p)
 	content, journal := c.applyProposal(p, c.getHead())
+	sharedDirectories := c.listSharedDirectories(p, c.getHead())
 	c.addGeneration(operation, content, journal)
-	c.generations[c.getHead()].replaced = p.replaced
+	c.generations[c.getHead()].replaced, c.generations[c.getHead()].sharedDirectories = p.replaced, sharedDirectories
 	mount.saveDirectories(p, operation.Generation)
 	return true
 }

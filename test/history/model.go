@@ -21,6 +21,8 @@ type generation struct {
 	operation *Operation
 	// replaced has the directories that it replaced.
 	replaced map[string]uint64
+	// sharedDirectories has the directories that it created after another commit had.
+	sharedDirectories []string
 }
 
 // model is a workspace as the commit rules define it, written for clarity: it scans the history for every question.
@@ -170,6 +172,7 @@ func (m *model) compareHistory(p proposal, head uint64) (result verdict) {
 		isForeign := m.generations[number].operation.MountPath != p.MountPath
 		// The rules leave open whether a generation without changes fails --require-head.
 		result.mayRefuse = result.mayRefuse || isForeign && p.RequireHead && len(m.generations[number].touches) == 0
+		result.mayRefuse = result.mayRefuse || m.overlapsSharedDirectory(p, number, requiredPaths)
 		for changedPath, upstream := range m.generations[number].changes {
 			isRequired := p.RequireHead || slices.ContainsFunc(requiredPaths, func(root string) bool { return isWithin(changedPath, root) })
 			if isForeign && isRequired {
@@ -189,6 +192,35 @@ func (m *model) compareHistory(p proposal, head uint64) (result verdict) {
 		}
 	}
 	return result
+}
+
+// listSharedDirectories returns the directories that p creates and generation head has already.
+func (m *model) listSharedDirectories(p proposal, head uint64) (directories []string) {
+	headContent := m.generations[head].content.toListing()
+	for changedPath, change := range p.delta {
+		if !change[0].Exists() && change[1].Mode.IsDir() && change[1].HasSameContent(headContent[changedPath]) {
+			directories = append(directories, changedPath)
+		}
+	}
+	return directories
+}
+
+// overlapsSharedDirectory reports whether p conflicts with generation number over a directory that two commits create.
+// That is a refusal only since format version 2, and a merge can resolve it.
+func (m *model) overlapsSharedDirectory(p proposal, number uint64, requiredPaths []string) bool {
+	upstream := m.generations[number]
+	isForeign := upstream.operation.MountPath != p.MountPath
+	for _, directory := range upstream.sharedDirectories {
+		change, isInDelta := p.delta[directory]
+		isRequired := p.RequireHead || isWithinAny(directory, p.replaced) ||
+			slices.ContainsFunc(requiredPaths, func(root string) bool { return isWithin(directory, root) })
+		if isInDelta && change[0].Mode.IsDir() && number >= p.bases[directory] || isForeign && isRequired {
+			return true
+		}
+	}
+	return isForeign && slices.ContainsFunc(slices.Collect(maps.Keys(p.delta)), func(changedPath string) bool {
+		return isWithinAny(path.Dir(changedPath), upstream.replaced)
+	})
 }
 
 // isJournalMerged reports whether accepting the proposal now would merge its journal with upstream's.

@@ -73,8 +73,23 @@ func (r *Request) checkTree(tree manifest.Tree) error {
 	return nil
 }
 
-// resolveTree returns the requested manifest from the cheapest source, and caches it.
+// resolveTree is loadTree, but refuses a manifest with an entry that no mount could show, unless the request accepts that.
 func (o *operation) resolveTree(ctx context.Context) (manifest.Tree, error) {
+	nearest, _ := o.GetTree(o.GetNearestKey(o.request.getKey()))
+	tree, err := o.loadTree(ctx)
+	if err != nil {
+		return tree, err
+	}
+	if err := tree.Validate(nearest); err != nil && !o.request.AcceptsOrphans {
+		return manifest.Tree{}, apierror.New(apierror.BaseDamaged,
+			"generation %d is invalid: %s; nothing is lost: `snapws restore WORKSPACE %d` commits its content, with the missing directories, as the newest generation",
+			o.request.Generation, apierror.From(err).Message, o.request.Generation)
+	}
+	return tree, nil
+}
+
+// loadTree returns the requested manifest from the cheapest source, and caches it.
+func (o *operation) loadTree(ctx context.Context) (manifest.Tree, error) {
 	progress.From(ctx).Enter(progress.PhaseManifest)
 	request := o.request
 	o.countPage(request.CatchUp)

@@ -46,6 +46,8 @@ type Request struct {
 	OnComplete func(*View)
 	// OnColdTree, if set, gets the manifest while its chunks are planned, unless the cache has a complete generation. OpenView waits for it.
 	OnColdTree func(manifest.Tree)
+	// AcceptsOrphans admits a manifest in which the parent of an entry is no directory. A recovery always does.
+	AcceptsOrphans bool
 	// Holder keeps the view across restarts. It is zero for a view that ends with the process.
 	Holder id.Mount
 }
@@ -77,6 +79,7 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	if w.raiseMinIndex(request.MinIndex); w.GetCompleteGeneration() == 0 && request.OnDemand {
 		defer f.scheduler.beginForeground()()
 	}
+	request.AcceptsOrphans = request.AcceptsOrphans || isRecovery
 	o := &operation{workspace: w, request: request, needsChunks: true}
 	usage := viewUsage{start: w.usage.readSince(Usage{})}
 	defer progress.From(ctx).Enter(progress.PhaseMount)

@@ -91,6 +91,18 @@ func (l *CommitState) findSavableChanges(ctx context.Context, capture *snapshot.
 	return changes, skipped, nil
 }
 
+// removeOrphanDeletions is for a mount that an earlier release made of an invalid generation. It never showed the orphans, so the run has not deleted them.
+func (l *CommitState) removeOrphanDeletions(changes changeList) changeList {
+	base := l.base.Tree()
+	if base.Validate(manifest.Tree{}) == nil {
+		return changes
+	}
+	return slices.DeleteFunc(changes, func(c listedChange) bool {
+		_, isSaved := l.saved[c.GetPath()]
+		return !isSaved && !c.expand().after.Exists() && base.IsOrphan(c.GetPath())
+	})
+}
+
 func listSkipped(capture *snapshot.Capture) []*pb.SkippedPath {
 	var messages []*pb.SkippedPath
 	for _, skipped := range capture.Skipped {

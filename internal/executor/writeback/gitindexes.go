@@ -29,7 +29,7 @@ func (l *CommitState) findChanges(ctx context.Context, capture *snapshot.Capture
 		last := l.indexConversions[after.Path]
 		return last.captured.HasSameContent(after) && last.stored.HasSameContent(before)
 	})
-	changes, skipped, err := l.applyStoreRules(ctx, capture, changes)
+	changes, skipped, err := l.applyStoreRules(ctx, capture, l.removeOrphanDeletions(changes))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,8 +1,11 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
@@ -12,9 +15,20 @@ import (
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
+// PinFunc opens a mount in storage, which the caller closes unless it fails, and returns its manifest, also an invalid one.
+type PinFunc func(context.Context, *pb.OpenMount) (id.Mount, manifest.Tree, error)
+
+// restoredSource is the generation that a restore copies.
+type restoredSource struct {
+	workspaceID id.Workspace
+	// repairs make an invalid manifest valid, and originalPaths has the entries that they move.
+	repairs       []manifest.Entry
+	originalPaths map[string]string
+}
+
 // Restore commits the content of an earlier generation on top of the head. It moves no file data.
-func (w *Writer) Restore(ctx context.Context, request *pb.RestoreRequest, author string) (*pb.GenerationResponse, error) {
-	result, err := w.restore(ctx, request, author)
+func (w *Writer) Restore(ctx context.Context, request *pb.RestoreRequest, author string, pin PinFunc) (*pb.GenerationResponse, error) {
+	result, err := w.restore(ctx, request, author, pin)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +44,7 @@ func formatRestoreMessage(request *pb.RestoreRequest) string {
 	return fmt.Sprintf("Restore generation %d", request.GetGeneration())
 }
 
-func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author string) (*pb.Result, error) {
+func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author string, pin PinFunc) (*pb.Result, error) {
 	workspace, err := Read(ctx, w, pbconnect.StorageServiceClient.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: request.GetWorkspace()})
 	if err != nil {
 		return nil, err
@@ -46,8 +60,16 @@ func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author
 			return result, err
 		}
 	}
+	// This pin also covers the time between two attempts.
+	pinID, tree, err := pin(ctx, &pb.OpenMount{Workspace: request.GetWorkspace(), WorkspaceId: workspace.GetId(), Generation: request.GetGeneration()})
+	if err != nil {
+		return nil, err
+	}
+	defer w.session.CloseMount(pinID)
+	repaired, originalPaths := tree.RepairOrphans()
+	restored := restoredSource{workspaceID: workspaceID, repairs: manifest.ListChanges(tree, repaired), originalPaths: originalPaths}
 	for isContended := false; ; isContended = true {
-		result, err := retryExpired(func() (*pb.Result, error) { return w.attemptRestore(ctx, request, workspaceID, author, isContended) })
+		result, err := retryExpired(func() (*pb.Result, error) { return w.attemptRestore(ctx, request, restored, author, isContended) })
 		if !apierror.HasCode(err, apierror.Conflict) {
 			return result, err
 		}
@@ -56,9 +78,9 @@ func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author
 
 // attemptRestore is refused if any commit lands meanwhile, so with isContended it first reserves the root.
 func (w *Writer) attemptRestore(
-	ctx context.Context, request *pb.RestoreRequest, workspaceID id.Workspace, author string, isContended bool,
+	ctx context.Context, request *pb.RestoreRequest, restored restoredSource, author string, isContended bool,
 ) (*pb.Result, error) {
-	mountID := id.New[id.Mount]()
+	mountID, workspaceID := id.New[id.Mount](), restored.workspaceID
 	commit := &pb.Commit{
 		MountId: mountID.Bytes(), WorkspaceId: workspaceID.Bytes(), Author: author, Message: formatRestoreMessage(request), Provisional: true,
 	}
@@ -85,6 +107,14 @@ func (w *Writer) attemptRestore(
 	if err != nil {
 		return nil, err
 	}
+	if len(restored.repairs) > 0 {
+		// The last change of a path wins.
+		entries := map[string]manifest.Entry{}
+		for _, entry := range slices.Concat(append(pages, restored.repairs)...) {
+			entries[entry.Path] = entry
+		}
+		pages = [][]manifest.Entry{slices.SortedFunc(maps.Values(entries), func(a, b manifest.Entry) int { return cmp.Compare(a.Path, b.Path) })}
+	}
 	role := roleNone
 	if w.storage.IsActive(format.StateVersion2) {
 		role = pb.ChangeRole_CHANGE_ROLE_RESTORED
@@ -92,7 +122,7 @@ func (w *Writer) attemptRestore(
 	writes := func(yield func(write) bool) {
 		for _, page := range pages {
 			for _, entry := range page {
-				origin := source{manifest.Generation(request.GetGeneration()), entry.Path}
+				origin := source{manifest.Generation(request.GetGeneration()), cmp.Or(restored.originalPaths[entry.Path], entry.Path)}
 				if !yield(write{entry: entry, baseGeneration: manifest.Generation(headGeneration), source: origin, role: role}) {
 					return
 				}

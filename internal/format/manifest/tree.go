@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/quillfern/snapws/internal/apierror"
 )
@@ -29,6 +30,8 @@ type node struct {
 	entry       Entry
 	priority    uint64
 	left, right *node
+	// isValid is set once Validate has accepted the tree whose root this is.
+	isValid atomic.Bool
 }
 
 var prioritySeed = maphash.MakeSeed()

@@ -154,7 +154,8 @@ func (t *transaction) countInheritedChildren(workspace *pb.WorkspaceRecord, chan
 	budget := workBudget(maxCountedPaths)
 	for _, path := range paths {
 		directory := string(path)
-		if rows.findInherited(directory).getKind() != manifest.Directory {
+		// A base that version 1 damaged can have children below a directory that only the workspace has.
+		if rows.findInherited(directory).getKind() != manifest.Directory && rows.findVersion(directory, newestGeneration).getKind() != manifest.Directory {
 			continue
 		}
 		summary := t.getSummary(workspace, directory)
@@ -238,7 +239,7 @@ func (e *editor) applyToParent(delta *pb.Delta, entries []manifest.Entry, origin
 			return err
 		}
 		if entry.Exists() || old.Exists() {
-			e.writeRow(old, entry, row{})
+			e.writeRow(old, entry, row{}, false)
 		}
 	}
 	return origins.checkPackCapacity()

@@ -89,6 +89,10 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 		return nil, err
 	}
 	e.recordReplacedDirectories(commit.Preconditions)
+	if !e.progress.HasOptionalChanges && e.t.isActive(format.StateVersion2) {
+		// A restore that changes no path still refuses a precondition on the root.
+		recordChange(e.getSummary("").SummaryRecord, e.getNextGeneration(), e.mount)
+	}
 	e.saveBatch()
 	record := &pb.GenerationRecord{
 		Info:    &pb.GenerationInfo{BaseGeneration: e.getMountBase(), Author: commit.Author, Message: commit.Message},

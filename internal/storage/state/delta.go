@@ -25,7 +25,7 @@ import (
 //
 // A change costs one seek and one summary per ancestor, whatever the age of its base and
 // the size of the workspace. After a conflict the editor goes on, to list the others.
-// Changes of time alone and regenerable changes are optional: see times.go.
+// Changes of time alone and regenerable changes are optional: see times.go. Concurrent creations of a directory merge: see overlap.go.
 type editor struct {
 	t         *transaction
 	workspace *pb.WorkspaceRecord
@@ -50,8 +50,6 @@ type editor struct {
 	changedPaths []byte
 	// overlappedStage is the stage that is being published, once a direct commit has overlapped with it.
 	overlappedStage *pb.StageRecord
-	// conflictBytes is the size of the paths in progress.Conflicts.
-	conflictBytes int
 }
 
 // linkedSummary lets a change visit its ancestors without hashing each one's path.
@@ -63,21 +61,14 @@ type linkedSummary struct {
 	isReplacementReported bool
 }
 
-// maxStageConflicts bounds the conflicts that direct commits add to a stage.
-const maxStageConflicts = 16
-
 func newProgress() *pb.DeltaProgress { return &pb.DeltaProgress{Totals: &pb.Totals{}} }
 
 // openEditor returns an editor that the caller closes.
 func (t *transaction) openEditor(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, progress *pb.DeltaProgress) *editor {
-	e := &editor{
+	return &editor{
 		t: t, workspace: workspace, rows: t.openRows(workspace), mount: mount, progress: progress,
 		parentKinds: map[string]manifest.Kind{}, summaries: map[string]*linkedSummary{},
 	}
-	for _, conflict := range progress.Conflicts {
-		e.conflictBytes += len(conflict.Path)
-	}
-	return e
 }
 
 func (e *editor) close() { e.rows.close() }
@@ -123,14 +114,20 @@ func (e *editor) resolveBase(path string, base uint64) (uint64, error) {
 
 func (e *editor) hasConflicts() bool { return len(e.progress.Conflicts) > 0 }
 
-func (e *editor) isConflictListFull() bool {
-	return len(e.progress.Conflicts) >= MaxConflicts || e.conflictBytes >= manifest.MaxBatchBytes
+func isConflictListFull(progress *pb.DeltaProgress) bool {
+	if len(progress.Conflicts) >= MaxConflicts {
+		return true
+	}
+	pathBytes := 0
+	for _, conflict := range progress.Conflicts {
+		pathBytes += len(conflict.Path)
+	}
+	return pathBytes >= manifest.MaxBatchBytes
 }
 
 func (e *editor) addConflict(path string, generation uint64) {
-	if !e.isConflictListFull() {
+	if !isConflictListFull(e.progress) {
 		e.progress.Conflicts = append(e.progress.Conflicts, &pb.Conflict{Path: []byte(path), Generation: generation})
-		e.conflictBytes += len(path)
 	}
 }
 
@@ -206,14 +203,14 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 		}
 	}
 	if e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_RESTORED && changedGeneration <= base && entry.Exists() && entry.HasSameContent(old) {
-		e.writeTimeRow(old, entry, head, staged, false)
+		e.writeTimeRow(old, entry, head, staged)
 		return head, nil
 	}
 
 	isMergedCreation := changedGeneration > base && entry.Kind == manifest.Directory && entry.HasSameContent(old) &&
 		e.rows.findVersion(entry.Path, base).getKind() == manifest.Absent
-	if isMergedCreation && entry.ModifiedNanos > old.ModifiedNanos {
-		e.writeTimeRow(old, entry, head, staged, e.stageNumber != 0)
+	if isMergedCreation && e.t.isActive(format.StateVersion2) {
+		e.writeMergedCreation(old, entry, head, staged)
 		return head, nil
 	}
 	if isMergedCreation || changedGeneration <= base && !entry.Exists() && !old.Exists() {
@@ -225,6 +222,8 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 	e.checkReplacedDirectories(old)
 	if entry = e.adjustTime(change, old, entry); changedGeneration > base {
 		e.addConflict(entry.Path, changedGeneration)
+	} else if e.hasUnseenCreation(head, base) {
+		e.addConflict(entry.Path, head.getForeignGeneration(e.mount))
 	} else if !old.Exists() {
 		if err := e.checkParent(entry.Path); err != nil {
 			return head, err
@@ -233,10 +232,8 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 	if old.Kind == manifest.Directory && entry.Kind != manifest.Directory {
 		e.progress.RemovedDirectories = append(e.progress.RemovedDirectories, []byte(entry.Path))
 	}
-	if staged.RowRecord != nil && e.stageNumber == 0 {
-		e.resolveOverlap(old, entry, head, staged)
-	}
-	e.writeRow(old, entry, head)
+	e.resolveOverlap(old, entry, head, staged, false)
+	e.writeRow(old, entry, head, false)
 	return head, nil
 }
 
@@ -260,7 +257,9 @@ func (e *editor) checkParent(path string) error {
 // findParentKind returns what the parent of a change is once the earlier changes are applied.
 func (e *editor) findParentKind(parent string) manifest.Kind {
 	comparePath := func(entry manifest.Entry, path string) int { return strings.Compare(entry.Path, path) }
-	if index, isChanged := slices.BinarySearchFunc(e.entries, parent, comparePath); isChanged {
+	index, isChanged := slices.BinarySearchFunc(e.entries, parent, comparePath)
+	// The parent's own change has not marked the stage if it wrote only a time, or nothing.
+	if isChanged && !e.isBehindStage() {
 		return e.entries[index].Kind
 	}
 	head, staged := e.rows.findVersionAndStaged(parent, newestGeneration)
@@ -268,11 +267,14 @@ func (e *editor) findParentKind(parent string) manifest.Kind {
 	if isStaged && e.stageNumber != 0 {
 		return staged.getKind()
 	}
-	if head.getKind() != manifest.Directory && e.mount != nil && head.getContentGeneration() > e.getMountBase() {
-		e.addConflict(parent, head.getContentGeneration())
-	}
 	if isStaged && staged.getKind() != manifest.Directory {
 		e.addStageConflict(parent)
+	}
+	if isChanged {
+		return e.entries[index].Kind
+	}
+	if head.getKind() != manifest.Directory && e.mount != nil && head.getContentGeneration() > e.getMountBase() {
+		e.addConflict(parent, head.getContentGeneration())
 	}
 	return head.getKind()
 }
@@ -305,8 +307,9 @@ func (e *editor) checkRemovedDirectories(nextPath string) error {
 	return nil
 }
 
-func (e *editor) writeRow(old, entry manifest.Entry, head row) {
+func (e *editor) writeRow(old, entry manifest.Entry, head row, isMergedCreation bool) {
 	e.record.Writer, e.record.OtherGeneration, e.record.Entry = e.mount.GetWriter(), head.getForeignGeneration(e.mount), nil
+	e.record.IsMergedCreation = isMergedCreation
 	if e.mount != nil && e.t.isActive(format.StateVersion2) {
 		e.record.Replaced = compareReplaced(old, entry)
 	}
@@ -330,50 +333,6 @@ func (e *editor) writeRow(old, entry manifest.Entry, head row) {
 			recordChange(summary.SummaryRecord, e.getNextGeneration(), e.mount)
 		}
 		childDelta = 0
-	}
-}
-
-// resolveOverlap handles a direct change of a path that has a staged row. If both create the same
-// directory, the creation moves from the stage to this commit. Any other staged content makes the stage conflict.
-func (e *editor) resolveOverlap(old, entry manifest.Entry, head, staged row) {
-	next := row{&pb.RowRecord{Writer: e.mount.Writer, OtherGeneration: head.getForeignGeneration(e.mount)}, e.getNextGeneration()}
-	if staged.isTimeOnly() && !staged.GuardsContent {
-		e.moveStagedRow(old, entry, next, staged)
-		return
-	}
-	stagedEntry := staged.parseEntry(entry.Path)
-	if old.Exists() || entry.Kind != manifest.Directory || !entry.HasSameContent(stagedEntry) {
-		e.addStageConflict(entry.Path)
-		return
-	}
-	overlapped := e.getOverlappedStage()
-	e.t.replaceInTotals(overlapped.Progress.Totals, stagedEntry, old)
-	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, overlapped.Number))
-	guard := &pb.RowRecord{IsGuard: true}
-	if stagedEntry.ModifiedNanos > entry.ModifiedNanos {
-		guard = newTimeRecord(next, staged.Writer, true)
-		setRowEntry(guard, stagedEntry)
-		e.t.replaceInTotals(overlapped.Progress.Totals, entry, stagedEntry)
-	}
-	e.setRow(entry.Path, e.getNextGeneration()+1, overlapped.Number, guard)
-	childDelta := int64(1)
-	for summary := e.getParentSummary(entry.Path); summary != nil; summary = summary.parent {
-		summary.PendingChildCount -= childDelta
-		summary.PendingChangeCount--
-		childDelta = 0
-	}
-}
-
-func (e *editor) getOverlappedStage() *pb.StageRecord {
-	if e.overlappedStage == nil {
-		e.overlappedStage = e.t.getStage(getPublishingStage(e.workspace).Id)
-	}
-	return e.overlappedStage
-}
-
-func (e *editor) addStageConflict(path string) {
-	if progress := e.getOverlappedStage().Progress; len(progress.Conflicts) < maxStageConflicts {
-		progress.Conflicts = append(progress.Conflicts, &pb.Conflict{Path: []byte(path), Generation: e.getNextGeneration()})
 	}
 }
 

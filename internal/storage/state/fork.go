@@ -131,7 +131,7 @@ func (t *transaction) copyRows(source, workspace *pb.WorkspaceRecord, written *p
 			return []byte(path)
 		}
 		if inherited := e.rows.findInherited(path); !inherited.hasSameEntry(version) {
-			e.writeRow(inherited.parseEntry(path), version.parseEntry(path), row{})
+			e.writeRow(inherited.parseEntry(path), version.parseEntry(path), row{}, false)
 		}
 	}
 	return nil

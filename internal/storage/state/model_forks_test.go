@@ -83,7 +83,7 @@ func (f *modelFamily) startCommitToFork(m *model, generation uint64) {
 
 // restore commits the difference from the head to generation, as the executor does.
 func (m *model) restore(generation uint64) {
-	previous, next := m.history[m.getHead()], &modelGeneration{tree: m.history[generation].tree, supersededClock: -1}
+	previous, next := m.history[m.getHead()], &modelGeneration{tree: m.history[generation].tree, changed: []string{""}, supersededClock: -1}
 	mount := statetest.Mount{ID: statetest.NewID(), WorkspaceID: m.workspaceID}
 	m.Accept(statetest.NewCommand(&pb.OpenMount{MountId: mount.ID, Workspace: m.name, SourceGeneration: generation}))
 	changes, _, err := m.ReadChanges(m.workspaceID, m.getHead(), generation)

@@ -45,6 +45,8 @@ type modelMount struct {
 	isClosed bool
 	tree     manifest.Tree
 	bases    map[string]uint64
+	// isShared has the directories that it created after another commit, whose creation it has not seen.
+	isShared map[string]bool
 	pending  *modelCommit
 }
 
@@ -93,11 +95,13 @@ func (m *model) judge(commit *modelCommit) (effective []manifest.Entry, stalePat
 		isMergedCreation := isChanged && change.Kind == manifest.Directory && !m.history[base].tree.Get(change.Path).Exists() && old.HasSameContent(change)
 		switch {
 		case m.isOmitted(commit, change):
-		case commit.isTimeOnly[change.Path], isMergedCreation:
+		case commit.isTimeOnly[change.Path]:
 			if entry := m.judgeTime(mount, change, base, isChanged); !entry.Equal(old) {
 				effective = append(effective, entry)
 			}
-		case isChanged:
+		case isMergedCreation:
+			effective = append(effective, m.judgeTime(mount, change, base, isChanged))
+		case isChanged, mount.isShared[change.Path]:
 			stalePaths = append(stalePaths, change.Path)
 		default:
 			effective = append(effective, m.adjustTime(mount, old, change))
@@ -155,7 +159,7 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 		return
 	}
 	for _, change := range effective {
-		if change.HasSameContent(previous.tree.Get(change.Path)) && (commit.isTimeOnly[change.Path] || change.Kind == manifest.Directory) {
+		if commit.isTimeOnly[change.Path] {
 			next.touched = append(next.touched, change.Path)
 			m.outcomes[kind+" time"]++
 		} else {
@@ -165,12 +169,15 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 			next.outputTime = max(next.outputTime, change.ModifiedNanos)
 		}
 	}
+	if len(commit.changes) == 0 {
+		next.changed = []string{""}
+	}
 	previous.supersededClock, m.history = m.GetClock(), append(m.history, next)
 	m.checkInfo(result.Generation, m.getHead(), next.tree)
 	for _, change := range saved {
 		if !commit.isTimeOnly[change.Path] {
 			commit.mount.bases[change.Path] = m.getHead()
-			if !slices.Contains(next.changed, change.Path) {
+			if commit.mount.isShared[change.Path] = change.HasSameContent(previous.tree.Get(change.Path)); commit.mount.isShared[change.Path] {
 				m.outcomes[kind+" merged directory"]++
 			}
 		}
@@ -183,6 +190,7 @@ func (m *model) checkResult(commit *modelCommit, result *pb.Result) {
 }
 
 func (m *model) checkInfo(info *pb.GenerationInfo, generation uint64, tree manifest.Tree) {
+	require.NoError(m.T, tree.ValidateSince(manifest.Tree{}))
 	require.Equal(m.T, []any{generation, tree.PlainDigest(), int64(tree.Len()), tree.TotalBytes()}, []any{
 		info.Generation, manifest.Digest(info.Digest), info.EntryCount, info.TotalBytes,
 	})
@@ -223,15 +231,20 @@ func (m *model) editTree(tree manifest.Tree) manifest.Tree {
 		if entry.Exists() {
 			entry.ModifiedNanos = int64(time.Second) * (1 + m.random.Int64N(6))
 		}
-		changes := []manifest.Entry{entry}
-		if entry.Kind != manifest.Directory {
-			for descendant := range tree.Descendants(path) {
-				changes = append(changes, manifest.Entry{Path: descendant.Path})
-			}
-		}
-		tree = tree.Apply(changes)
+		tree = replaceEntry(tree, entry)
 	}
 	return tree
+}
+
+// replaceEntry also deletes the descendants of an entry that is no directory.
+func replaceEntry(tree manifest.Tree, entry manifest.Entry) manifest.Tree {
+	changes := []manifest.Entry{entry}
+	if entry.Kind != manifest.Directory {
+		for descendant := range tree.Descendants(entry.Path) {
+			changes = append(changes, manifest.Entry{Path: descendant.Path})
+		}
+	}
+	return tree.Apply(changes)
 }
 
 // buildDelta reuses the chunks of the mount's generation where it can, and sends the others inline or in a pack.
@@ -259,32 +272,43 @@ func (m *model) buildDelta(mount *modelMount, changes []manifest.Entry) *pb.Delt
 	return delta
 }
 
-func (m *model) startCommit(mount *modelMount) {
-	commit := &modelCommit{mount: mount, changes: manifest.ListChanges(mount.tree, m.editTree(mount.tree)), command: mount.NewCommit(nil)}
-	commit.isTimeOnly = map[string]bool{}
+func newModelCommit(mount *modelMount, tree manifest.Tree) *modelCommit {
+	commit := &modelCommit{mount: mount, changes: manifest.ListChanges(mount.tree, tree), command: mount.NewCommit(nil), isTimeOnly: map[string]bool{}}
 	for _, change := range commit.changes {
 		commit.isTimeOnly[change.Path] = change.HasSameContent(mount.tree.Get(change.Path))
 	}
-	operation := commit.command.GetCommit()
+	return commit
+}
+
+func (m *model) startCommit(mount *modelMount) {
+	commit := newModelCommit(mount, m.editTree(mount.tree))
 	if m.random.IntN(5) == 0 {
-		operation.Preconditions = []*pb.Precondition{{Path: []byte(pick(m.random, []string{"", m.pickPath(mount.tree), m.pickPath(mount.tree)}))}}
+		commit.command.GetCommit().Preconditions = []*pb.Precondition{{Path: []byte(pick(m.random, []string{"", m.pickPath(mount.tree), m.pickPath(mount.tree)}))}}
 	}
 	if len(commit.changes) == 0 || m.random.IntN(2) == 0 {
-		operation.Payload.Delta = m.buildDelta(mount, commit.changes)
-		result := m.Step(commit.command)
-		m.checkResult(commit, result)
-		repeated := m.Step(commit.command)
-		repeated.Index = result.Index
-		require.True(m.T, proto.Equal(result, repeated))
-		return
+		m.commitDirect(commit)
+	} else {
+		m.planBatches(commit, 1+m.random.IntN(2))
 	}
-	operation.Payload.StageId, commit.command.RequestKey = statetest.NewID(), fmt.Sprint(m.GetIndex(), m.random.Int())
-	for changes := range slices.Chunk(commit.changes, 1+m.random.IntN(2)) {
+}
+
+func (m *model) commitDirect(commit *modelCommit) {
+	commit.command.GetCommit().Payload.Delta = m.buildDelta(commit.mount, commit.changes)
+	result := m.Step(commit.command)
+	m.checkResult(commit, result)
+	repeated := m.Step(commit.command)
+	repeated.Index = result.Index
+	require.True(m.T, proto.Equal(result, repeated))
+}
+
+func (m *model) planBatches(commit *modelCommit, batchLength int) {
+	mount, payload := commit.mount, commit.command.GetCommit().Payload
+	payload.StageId, commit.command.RequestKey = statetest.NewID(), fmt.Sprint(m.GetIndex(), m.random.Int())
+	for changes := range slices.Chunk(commit.changes, batchLength) {
 		commit.batches = append(commit.batches, statetest.NewCommand(&pb.StageDelta{
-			StageId: operation.Payload.StageId, BatchIndex: operation.Payload.BatchCount,
-			MountId: mount.ID, WorkspaceId: m.workspaceID, Delta: m.buildDelta(mount, changes),
+			StageId: payload.StageId, BatchIndex: payload.BatchCount, MountId: mount.ID, WorkspaceId: m.workspaceID, Delta: m.buildDelta(mount, changes),
 		}))
-		operation.Payload.BatchCount++
+		payload.BatchCount++
 	}
 	mount.pending = commit
 }
@@ -304,17 +328,25 @@ func (m *model) continueCommit(commit *modelCommit) {
 		commit.batches = commit.batches[count:]
 		return
 	}
+	m.publishBatch(commit)
+}
+
+// publishBatch sends the Commit of a complete stage once.
+func (m *model) publishBatch(commit *modelCommit) {
 	if !slices.Contains(m.queue, commit) {
 		_, _, isAccepted := m.judge(commit)
 		m.queue, commit.wasRefusable = append(m.queue, commit), !isAccepted
 	}
 	first, result := m.queue[0], m.Step(commit.command)
 	if first != commit {
-		require.True(m.T, result.InProgress)
+		require.True(m.T, result.InProgress, result.Error)
 		m.outcomes["step for another stage"]++
 		response, err := m.GetView().LookupRequest(&pb.LookupRequestRequest{Command: first.command})
 		require.NoError(m.T, err)
-		result = response.Result
+		// A stage that has become stale leaves no result under its key.
+		if result = response.Result; result == nil && m.ReadRecords()["sT"+string(first.command.GetCommit().Payload.StageId)] == "" {
+			result = m.Step(first.command)
+		}
 	}
 	if result != nil && !result.InProgress {
 		m.queue = m.queue[1:]
@@ -403,11 +435,17 @@ func (m *model) runStep() {
 	}
 }
 
+func (m *model) openMount(generation uint64) *modelMount {
+	mount := &modelMount{Mount: m.Open(m.name, generation), tree: m.history[generation].tree, bases: map[string]uint64{}, isShared: map[string]bool{}}
+	m.mounts = append(m.mounts, mount)
+	return mount
+}
+
 func (m *model) runOwnStep() {
 	switch choice := m.random.IntN(100); {
 	case len(m.mounts) < 4:
 		generation := pick(m.random, []uint64{m.getHead(), m.getHead(), m.getHead(), pick(m.random, m.listRetained())})
-		m.mounts = append(m.mounts, &modelMount{Mount: m.Open(m.name, generation), tree: m.history[generation].tree, bases: map[string]uint64{}})
+		m.openMount(generation)
 	case choice < 84:
 		if mount := pick(m.random, m.mounts); mount.pending != nil {
 			m.continueCommit(mount.pending)

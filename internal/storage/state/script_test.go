@@ -29,7 +29,7 @@ import (
 //	create WS CHANGES                     fork WS NEW [+at:N]        delete WS     undelete WS
 //	tag WS NAME [+at:N]                   untag WS NAME              log WS [PATH]
 //	read WS [+at:N] [+from:N]             mount M WS [+at:N] [+source:N]           close M
-//	commit M CHANGES [+base:N] [+require:PATH [+glob:GLOB]] [+replace:PATH] [+copy:N:PATH] [+pack] [+key:KEY] [+provisional]
+//	commit M CHANGES [+base:N] [+require:PATH [+glob:GLOB]] [+replace:PATH] [+copy:N:PATH] [+pack] [+key:KEY] [+provisional] [+restored]
 //	stage M CHANGES     adds a batch to M's stage
 //	step M              applies M's staged Commit once, and finish M until it ends
 //	abort M             repeat M (its last Commit)     renew M (lists M and its last request)     acknowledge M (lists nothing)
@@ -86,6 +86,9 @@ func (s *script) buildDelta(texts []string, options map[string]string) *pb.Delta
 	generation, path, isCopy := strings.Cut(options["copy"], ":")
 	for _, change := range delta.Changes {
 		change.BaseGeneration = parseNumber(options["base"])
+		if _, ok := options["restored"]; ok {
+			change.Role = pb.ChangeRole_CHANGE_ROLE_RESTORED
+		}
 		if isCopy {
 			change.Sources, delta.InlineChunks = []*pb.Source{{Generation: parseNumber(generation), Path: []byte(path)}}, nil
 		}

@@ -315,7 +315,7 @@ func (t *transaction) prepareBatch(r request, workspace *pb.WorkspaceRecord, mou
 	if err := e.applyBatch(delta, entries, stage); err != nil {
 		return nil, err
 	}
-	if e.isConflictListFull() {
+	if isConflictListFull(e.progress) {
 		return nil, e.buildConflictError()
 	}
 	t.delete(batchKey)

@@ -59,7 +59,7 @@ func (e *editor) readConcurrency(commit *pb.Commit) error {
 		return apierror.New(apierror.InvalidArgument, "rebased_generation is %d, but the head is generation %d", e.rebasedGeneration, e.workspace.Head)
 	}
 	c := &e.concurrency
-	isBehindStage := e.stageNumber == 0 && getPublishingStage(e.workspace) != nil
+	isBehindStage := e.isBehindStage()
 	hasChanged := func(path []byte) bool {
 		generation := getForeignSubtreeGeneration(e.getSummary(string(path)).SummaryRecord, e.mount)
 		if len(path) > 0 {
@@ -150,7 +150,7 @@ func (e *editor) applyTime(change *pb.Change, entry manifest.Entry, base uint64)
 	old := head.parseEntry(entry.Path)
 	if entry.Kind == manifest.Directory {
 		if old.Kind == manifest.Directory && entry.ModifiedNanos > old.ModifiedNanos {
-			e.writeTimeRow(old, old.WithTime(entry.ModifiedNanos), head, staged, false)
+			e.writeTimeRow(old, old.WithTime(entry.ModifiedNanos), head, staged)
 		}
 		return
 	}
@@ -161,7 +161,7 @@ func (e *editor) applyTime(change *pb.Change, entry manifest.Entry, base uint64)
 	}
 	entry = e.advanceRanked(change, entry)
 	e.noteOutput(change, entry)
-	e.writeTimeRow(old, entry, head, staged, false)
+	e.writeTimeRow(old, entry, head, staged)
 }
 
 func addOmittedTime(progress *pb.DeltaProgress, path string) {
@@ -248,10 +248,10 @@ func (e *editor) addOutputMark() {
 }
 
 // newTimeRecord returns the time row, without its entry, that timeWriter puts above head.
-func newTimeRecord(head row, timeWriter uint64, guardsContent bool) *pb.RowRecord {
+func newTimeRecord(head row, timeWriter uint64) *pb.RowRecord {
 	return &pb.RowRecord{
 		Writer: head.GetWriter(), OtherGeneration: head.GetOtherGeneration(), ContentGeneration: head.getContentGeneration(),
-		TimeWriter: timeWriter, GuardsContent: guardsContent,
+		TimeWriter: timeWriter, IsMergedCreation: head.GetIsMergedCreation(),
 	}
 }
 
@@ -261,11 +261,11 @@ func setRowEntry(record *pb.RowRecord, entry manifest.Entry) {
 }
 
 // writeTimeRow replaces old, which is the entry of head, by entry, which has the same content.
-func (e *editor) writeTimeRow(old, entry manifest.Entry, head, staged row, guardsContent bool) {
+func (e *editor) writeTimeRow(old, entry manifest.Entry, head, staged row) {
 	if old.ModifiedNanos == entry.ModifiedNanos {
 		return
 	}
-	record := newTimeRecord(head, e.mount.GetWriter(), guardsContent)
+	record := newTimeRecord(head, e.mount.GetWriter())
 	setRowEntry(record, entry)
 	if staged.RowRecord != nil && e.stageNumber == 0 {
 		e.moveStagedRow(old, entry, row{record, e.getNextGeneration()}, staged)
@@ -277,7 +277,8 @@ func (e *editor) writeTimeRow(old, entry manifest.Entry, head, staged row, guard
 }
 
 // moveStagedRow keeps the stage valid when a direct commit replaces old by entry in the row next, and one of the two changes
-// only the time. A staged change of content moves above next. A staged time yields, unless it is the later time of a directory.
+// only the time, or both create a directory. A staged change of content moves above next.
+// A staged time yields, unless it is the later time of a directory.
 func (e *editor) moveStagedRow(old, entry manifest.Entry, next, staged row) {
 	stage, record := e.getOverlappedStage(), staged.RowRecord
 	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, stage.Number))
@@ -290,16 +291,17 @@ func (e *editor) moveStagedRow(old, entry manifest.Entry, next, staged row) {
 			moved.ModifiedNanos = max(moved.ModifiedNanos, entry.ModifiedNanos)
 		case !staged.isTimeOnly():
 		case areDirectories && moved.ModifiedNanos > entry.ModifiedNanos:
-			moved, record = entry.WithTime(moved.ModifiedNanos), newTimeRecord(next, staged.TimeWriter, staged.GuardsContent)
-		case staged.GuardsContent:
-			moved, record = entry, &pb.RowRecord{IsGuard: true}
+			moved, record = entry.WithTime(moved.ModifiedNanos), newTimeRecord(next, staged.TimeWriter)
 		default:
 			if moved.Kind != manifest.Directory {
 				addOmittedTime(stage.Progress, entry.Path)
 			}
 			return
 		}
-		if e.t.replaceInTotals(stage.Progress.Totals, entry, moved); moved.Exists() && !record.IsGuard {
+		if !staged.isTimeOnly() {
+			record.Replaced = compareReplaced(entry, moved)
+		}
+		if e.t.replaceInTotals(stage.Progress.Totals, entry, moved); moved.Exists() {
 			setRowEntry(record, moved)
 		}
 	}

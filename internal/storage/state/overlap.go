@@ -1,0 +1,79 @@
+package state
+
+import (
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// This file holds the rules for two commits that write one path: creations of the same directory, and a direct commit over a staged row.
+//
+// Since version 2 a merged creation is a change like any other: it has a row, updates the summaries, and marks a stage that removes the directory.
+// At version 1 it writes no row, or a guard in a stage.
+
+// maxVersion1StageConflicts bounds, at version 1, the conflicts that direct commits add to a stage.
+const maxVersion1StageConflicts = 16
+
+// isBehindStage reports whether this is a direct commit at version 2 while a stage is being published.
+func (e *editor) isBehindStage() bool {
+	return e.stageNumber == 0 && getPublishingStage(e.workspace) != nil && e.t.isActive(format.StateVersion2)
+}
+
+// writeMergedCreation writes the creation of the directory old, which another commit has created after the base.
+func (e *editor) writeMergedCreation(old, entry manifest.Entry, head, staged row) {
+	e.checkReplacedDirectories(manifest.Entry{Path: entry.Path})
+	entry.ModifiedNanos = max(entry.ModifiedNanos, old.ModifiedNanos)
+	e.resolveOverlap(old, entry, head, staged, true)
+	e.writeRow(old, entry, head, true)
+}
+
+// hasUnseenCreation reports whether base is a merged creation by this mount, which has not seen the other commit's creation.
+func (e *editor) hasUnseenCreation(head row, base uint64) bool {
+	return head.GetIsMergedCreation() && base == head.getContentGeneration() && head.getForeignGeneration(e.mount) > e.getMountBase()
+}
+
+// resolveOverlap handles a direct change of a path that has a staged row. If the stage creates the same directory,
+// its creation becomes a merged one. Any other staged content makes the stage conflict.
+func (e *editor) resolveOverlap(old, entry manifest.Entry, head, staged row, isMergedCreation bool) {
+	if staged.RowRecord == nil || e.stageNumber != 0 {
+		return
+	}
+	if staged.isTimeOnly() {
+		record := &pb.RowRecord{Writer: e.mount.Writer, OtherGeneration: head.getForeignGeneration(e.mount), IsMergedCreation: isMergedCreation}
+		e.moveStagedRow(old, entry, row{record, e.getNextGeneration()}, staged)
+		return
+	}
+	stagedEntry := staged.parseEntry(entry.Path)
+	if isCreation := !old.Exists() || staged.IsMergedCreation; !isCreation || entry.Kind != manifest.Directory || !entry.HasSameContent(stagedEntry) {
+		e.addStageConflict(entry.Path)
+		return
+	}
+	stage, parent := e.getOverlappedStage(), e.getParentSummary(entry.Path)
+	parent.PendingChildCount -= 1 - countExisting(old)
+	if e.t.isActive(format.StateVersion2) {
+		staged.OtherGeneration, staged.IsMergedCreation = e.getNextGeneration(), true
+		e.moveStagedRow(old, entry, row{}, staged)
+		return
+	}
+	e.t.replaceInTotals(stage.Progress.Totals, stagedEntry, old)
+	e.t.delete(appendRowKey(nil, e.workspace.Id, entry.Path, staged.generation, stage.Number))
+	e.setRow(entry.Path, e.getNextGeneration()+1, stage.Number, &pb.RowRecord{IsGuard: true})
+	for summary := parent; summary != nil; summary = summary.parent {
+		summary.PendingChangeCount--
+	}
+}
+
+func (e *editor) getOverlappedStage() *pb.StageRecord {
+	if e.overlappedStage == nil {
+		e.overlappedStage = e.t.getStage(getPublishingStage(e.workspace).Id)
+	}
+	return e.overlappedStage
+}
+
+func (e *editor) addStageConflict(path string) {
+	progress := e.getOverlappedStage().Progress
+	if isConflictListFull(progress) || len(progress.Conflicts) >= maxVersion1StageConflicts && !e.t.isActive(format.StateVersion2) {
+		return
+	}
+	progress.Conflicts = append(progress.Conflicts, &pb.Conflict{Path: []byte(path), Generation: e.getNextGeneration()})
+}

@@ -1,0 +1,102 @@
+package upgrade
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// publishOrphans sends a direct commit between two batches of a staged one. In generation 4 of "w", d/x has no parent, and e/x is below a file.
+func publishOrphans(t *testing.T, sender *node) {
+	self, err := identity.Load(sender.IdentityDirectory)
+	require.NoError(t, err)
+	httpClient := transport.NewClient(self, identity.Storage)
+	defer httpClient.CloseIdleConnections()
+	storage, err := storageclient.New(self, httpClient)
+	require.NoError(t, err)
+	require.NoError(t, storage.Refresh(t.Context()))
+	newCommand := func(operation proto.Message) *pb.Command {
+		command := storage.NewCommand()
+		command.Operation = statetest.NewCommand(operation).Operation
+		return command
+	}
+	proposeOnce := func(command *pb.Command) *pb.Result {
+		response, err := storageclient.CallLeader(t.Context(), storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ProposeResponse, error) {
+			return api.Propose(ctx, &pb.ProposeRequest{Command: command})
+		})
+		require.NoError(t, err)
+		require.Nil(t, response.GetResult().GetError())
+		return response.GetResult()
+	}
+	openMount := func() *pb.Commit {
+		open := &pb.OpenMount{MountId: statetest.NewID(), Workspace: "w"}
+		return &pb.Commit{MountId: open.MountId, WorkspaceId: proposeOnce(newCommand(open)).GetWorkspace().GetId(), Payload: &pb.Payload{}}
+	}
+	direct, first := openMount(), openMount()
+	first.Payload.Delta, direct.Payload.Delta = statetest.NewDelta("d/", "e/"), statetest.NewDelta("d/", "d/x=1", "e/", "e/x=2")
+	proposeOnce(newCommand(first))
+	staged := openMount()
+	staged.Payload.StageId = statetest.NewID()
+	// The empty batches keep the stage unpublished if CallLeader repeats its first step.
+	for _, delta := range append([]*pb.Delta{statetest.NewDelta("-d", "e=3", "f=4")}, make([]*pb.Delta, 16)...) {
+		proposeOnce(newCommand(&pb.StageDelta{
+			StageId: staged.Payload.StageId, BatchIndex: staged.Payload.BatchCount, MountId: staged.MountId, WorkspaceId: staged.WorkspaceId, Delta: delta,
+		}))
+		staged.Payload.BatchCount++
+	}
+	publication := newCommand(staged)
+	require.True(t, proposeOnce(publication).GetInProgress())
+	proposeOnce(newCommand(direct))
+	_, err = storage.Propose(t.Context(), &pb.ProposeRequest{Command: publication})
+	require.NoError(t, err)
+}
+
+func TestInvalidGenerationOfTheReleaseIsRefusedAndRestored(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), ExecutorCount: 1, Backend: testcluster.Copy})
+	f := &fixture{Cluster: cluster, t: t, currentBinary: filepath.Join(cluster.Directory, "snapws-current")}
+	testcluster.RunTool(t, "install", "-m", "755", testcluster.GetBinary(t), f.currentBinary)
+	executor, ctx := f.Executors[0], t.Context()
+	f.Create("w", "")
+	publishOrphans(t, f.Storage[0])
+	earlier := f.Mount(executor, "w", client.MountOptions{})
+	for _, n := range f.ListNodes() {
+		n.Stop()
+		f.startBinary(n, f.currentBinary)
+		n.WaitReady()
+	}
+
+	_, err := executor.Client.Mount(ctx, "w", f.NewPath(), client.MountOptions{})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	require.ErrorContains(t, err, "`snapws restore WORKSPACE 4`")
+	_, err = executor.Client.Restore(ctx, "w", 4, client.RestoreOptions{})
+	require.NoError(t, err)
+
+	// The earlier mount never showed the orphans, and must not delete them.
+	testcluster.RunTool(t, "mkdir", "-m", "755", filepath.Join(earlier.Path, "d"))
+	require.NoError(t, os.WriteFile(filepath.Join(earlier.Path, "g"), []byte("5"), 0o644))
+	_, err = executor.Client.Commit(ctx, earlier.Path, client.CommitOptions{})
+	require.NoError(t, err)
+	_, err = executor.Client.Rebase(ctx, earlier.Path, client.RebaseOptions{})
+	require.NoError(t, err)
+	for _, root := range []string{earlier.Path, f.Mount(executor, "w", client.MountOptions{}).Path} {
+		for path, expected := range map[string]string{"d/x": "1", "e.recovered/x": "2", "e": "3", "f": "4", "g": "5"} {
+			content, err := os.ReadFile(filepath.Join(root, path))
+			require.NoError(t, err)
+			require.Equal(t, expected, string(content))
+		}
+	}
+}
