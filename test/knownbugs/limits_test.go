@@ -1,0 +1,41 @@
+package knownbugs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestExcludedFileAboveTheLimitBlocksUnmount(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.Create("ws", "")
+	_, exitCode := f.RunCLI(f.executor, "config", "ws", "--exclude", "scratch/")
+	require.Zero(t, exitCode)
+	directory := f.mountWorkspace("ws")
+	f.writeFile(directory, "scratch/sparse", "")
+	require.NoError(t, os.Truncate(filepath.Join(directory, "scratch/sparse"), 200<<30))
+	expectedfailure.Run(t, "cache-and-limit-refusals", `would have 2147483648\d\d bytes`, func() error {
+		return f.client.Unmount(t.Context(), directory, client.UnmountOptions{})
+	})
+}
+
+func TestPathRulesWithinTheLimitsAreRefused(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.Create("ws", "")
+	var rules client.PathRules
+	for index := range 250 {
+		rules.Exclude = append(rules.Exclude, fmt.Sprint(strings.Repeat("directory/", 30), index))
+	}
+	expectedfailure.Run(t, "cache-and-limit-refusals", `the limit is 65536`, func() error {
+		_, err := f.client.SetRules(t.Context(), "ws", rules)
+		return err
+	})
+}
