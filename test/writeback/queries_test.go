@@ -26,6 +26,10 @@ func TestReadersOfLevelDBDoNotConflict(t *testing.T) {
 			require.Contains(t, listSkippedPaths(result.Skipped), "db/CURRENT")
 			reader.unmount()
 		}
+		fork := &workspace{t: t, cluster: cluster, name: w.name + "-fork"}
+		w.mount(0, useDatabase("assert db.get(b'a')")).commit(client.CommitOptions{ToFork: fork.name})
+		require.NotContains(t, fork.readHead(), "db/LOCK")
+		fork.mount(0, "test -f db/CURRENT; "+useDatabase("assert db.get(b'a') == b'1' * 100000"))
 		for _, script := range []string{
 			useDatabase("db.delete(b'a')"),
 			"rm db/*; " + useDatabase("db.put(b'a', b'3')") + "; " + useDatabase("pass"),

@@ -25,6 +25,10 @@ type HeaderReader func(manifest.Entry) []byte
 // A path's group is the union of the groups that have its shortest prefix as a root, so groups never nest.
 // A role is the innermost store's, and needs the store's markers or header: a name alone gives none.
 type Classifier struct {
+	// ReadSavedHeader, if set, returns the start of a file of the second tree, or nil if that is unknown.
+	// With it, a main file that was deleted or overwritten keeps its group.
+	ReadSavedHeader HeaderReader
+
 	rules *Rules
 	// trees are the versions, newest first. A store's markers may be in any of them.
 	trees       []manifest.Tree
@@ -47,8 +51,11 @@ type directoryClass struct {
 type mainFile struct {
 	hasWholePages bool
 	// store is the one whose header the file has.
-	store          *store
-	isBeingWritten bool
+	store *store
+	// savedStore is the one whose header the file had, if it has none now.
+	savedStore *store
+	// isUnknown says that a header could not be read, as that of a file that is being written.
+	isUnknown bool
 }
 
 // NewClassifier returns a Classifier for at least one tree.
@@ -64,8 +71,7 @@ func (c *Classifier) Classify(target string) Class {
 	parent, name := manifest.SplitPath(target)
 	directory, class := c.classifyDirectory(parent), c.FindRole(target)
 	if class.Group = directory.group; class.Group == nil {
-		mainName, _, _ := c.findMainFile(parent, name)
-		class.Group = c.findGroup(directory, name, mainName)
+		class.Group = c.findGroup(directory, name, c.isOnlyDirectory(target))
 	}
 	return class
 }
@@ -112,7 +118,7 @@ func (c *Classifier) classifyDirectory(target string) *directoryClass {
 		parent, name := manifest.SplitPath(target)
 		directory.parent = c.classifyDirectory(parent)
 		if directory.group = directory.parent.group; directory.group == nil {
-			directory.group = c.findGroup(directory.parent, name, name)
+			directory.group = c.findGroup(directory.parent, name, true)
 		}
 	}
 	for _, s := range knownStores {
@@ -124,25 +130,28 @@ func (c *Classifier) classifyDirectory(target string) *directoryClass {
 	return directory
 }
 
-// findGroup returns the group that has name as a root in directory. A sidecar is in the group of its main file.
-func (c *Classifier) findGroup(directory *directoryClass, name, mainName string) *Group {
-	group := c.rules.findRuleGroup(directory.path, name)
-	if mainName != name {
-		group = group.Join(c.rules.findRuleGroup(directory.path, mainName)).Join(NewSubtreeGroup(manifest.JoinPath(directory.path, name)))
+// isOnlyDirectory reports whether target exists, and is a directory in each tree that has it. No such path is a main file or a sidecar.
+func (c *Classifier) isOnlyDirectory(target string) (isDirectory bool) {
+	for _, tree := range c.trees {
+		if entry := tree.Get(target); entry.Kind == manifest.Directory {
+			isDirectory = true
+		} else if entry.Exists() {
+			return false
+		}
 	}
+	return isDirectory
+}
+
+// findGroup returns the group that has name as a root in directory.
+func (c *Classifier) findGroup(directory *directoryClass, name string, isDirectory bool) *Group {
+	group := c.rules.findRuleGroup(directory.path, name)
 	for _, s := range directory.stores {
 		if s.members.Match(name) {
 			group = group.Join(&Group{Directory: directory.path, Globs: []GroupGlob{{Name: s.members}}})
 		}
 	}
-	mainPath := manifest.JoinPath(directory.path, mainName)
-	file := c.inspectMainFile(mainPath)
-	for _, s := range knownStores {
-		// For a file that is being written, a needless group only adds preconditions.
-		isAssumed := file.store == nil && (file.isBeingWritten || mainName != name && !hasKnownExtension(mainName))
-		if s.magic != "" && (s == file.store || isAssumed || slices.Contains(s.extensions, path.Ext(mainName))) {
-			group = group.Join(newFileGroup(s, mainPath))
-		}
+	if !isDirectory {
+		group = group.Join(c.findFileGroup(directory.path, name))
 	}
 	if group == nil {
 		return nil
@@ -154,12 +163,30 @@ func (c *Classifier) findGroup(directory *directoryClass, name, mainName string)
 	return c.groups[key]
 }
 
+// findFileGroup returns the group that name has as a main file or a sidecar, or nil. A sidecar is in the groups of its main file.
+func (c *Classifier) findFileGroup(directory, name string) (group *Group) {
+	mainName, _, _ := c.findMainFile(directory, name)
+	if mainName != name {
+		group = NewSubtreeGroup(manifest.JoinPath(directory, name)).Join(c.rules.findRuleGroup(directory, mainName))
+	}
+	mainPath := manifest.JoinPath(directory, mainName)
+	file := c.inspectMainFile(mainPath)
+	// For a file whose header is unknown, a needless group only adds preconditions.
+	isAssumed := file.store == nil && (file.isUnknown || mainName != name && !hasKnownExtension(mainName))
+	for _, s := range knownStores {
+		if s.magic != "" && (s == file.store || s == file.savedStore || isAssumed || slices.Contains(s.extensions, path.Ext(mainName))) {
+			group = group.Join(c.newFileGroup(s, mainPath))
+		}
+	}
+	return group
+}
+
 // findMainFile returns the name of the main file of which name is a sidecar, or else name itself.
 func (c *Classifier) findMainFile(directory, name string) (mainName string, role Role, storeName string) {
 	for _, s := range knownStores {
 		for _, candidate := range s.sidecars {
 			mainName, ok := candidate.findMainName(name)
-			if !ok {
+			if !ok || c.isOnlyDirectory(manifest.JoinPath(directory, mainName)) {
 				continue
 			}
 			switch file := c.inspectMainFile(manifest.JoinPath(directory, mainName)); {
@@ -167,7 +194,9 @@ func (c *Classifier) findMainFile(directory, name string) (mainName string, role
 				return name, Lock, s.name
 			case file.store == s:
 				return mainName, candidate.role, s.name
-			case slices.Contains(s.extensions, path.Ext(mainName)), file.store == nil && file.hasWholePages && candidate.impliesGroup:
+			case slices.Contains(s.extensions, path.Ext(mainName)), file.savedStore == s && candidate.role != Lock:
+				return mainName, Data, ""
+			case file.store == nil && file.hasWholePages && candidate.impliesGroup:
 				return mainName, Data, ""
 			}
 		}
@@ -187,13 +216,24 @@ func (c *Classifier) inspectMainFile(target string) mainFile {
 	file.hasWholePages = true
 	if hasWholePages(c.trees[0]) {
 		header := c.readHeader(c.trees[0].Get(target))
-		if index := slices.IndexFunc(knownStores, func(s *store) bool { return s.hasMagic(header) }); index >= 0 {
-			file.store = knownStores[index]
+		file.store, file.isUnknown = findStore(header), header == nil
+	}
+	if c.ReadSavedHeader != nil && file.store == nil && !file.isUnknown && hasWholePages(c.trees[1]) {
+		if saved, current := c.trees[1].Get(target), c.trees[0].Get(target); !hasWholePages(c.trees[0]) || current.Chunks[0] != saved.Chunks[0] {
+			header := c.ReadSavedHeader(saved)
+			file.savedStore, file.isUnknown = findStore(header), header == nil
 		}
-		file.isBeingWritten = header == nil
 	}
 	c.mainFiles[target] = file
 	return file
+}
+
+// findStore returns the store whose main files start with header, or nil.
+func findStore(header []byte) *store {
+	if index := slices.IndexFunc(knownStores, func(s *store) bool { return s.hasMagic(header) }); index >= 0 {
+		return knownStores[index]
+	}
+	return nil
 }
 
 func hasKnownExtension(name string) bool {
@@ -201,10 +241,10 @@ func hasKnownExtension(name string) bool {
 }
 
 // newFileGroup returns the group of a main file and its sidecars, without the locks.
-func newFileGroup(s *store, mainPath string) *Group {
+func (c *Classifier) newFileGroup(s *store, mainPath string) *Group {
 	group := NewSubtreeGroup(mainPath)
 	for _, candidate := range s.sidecars {
-		if candidate.role != Lock && manifest.ValidatePath(mainPath+candidate.suffix) == nil {
+		if candidate.role != Lock && manifest.ValidatePath(mainPath+candidate.suffix) == nil && !c.isOnlyDirectory(mainPath+candidate.suffix) {
 			group.Names = append(group.Names, group.Names[0]+candidate.suffix)
 		}
 	}

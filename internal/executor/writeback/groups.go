@@ -15,6 +15,9 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// readerReasonPrefix starts the reason for each skipped change of a group that was only read.
+const readerReasonPrefix = "left by a reader of "
+
 // classifier is a pathrules.Classifier that reads headers from a capture. Its results hold only if readErr is nil afterwards.
 type classifier struct {
 	*pathrules.Classifier
@@ -37,10 +40,23 @@ func newClassifier(ctx context.Context, rules *pathrules.Rules, capture *snapsho
 	return c
 }
 
+// newChangeClassifier classifies the changes of capture, also by what their paths held when they were last saved.
+func (l *CommitState) newChangeClassifier(ctx context.Context, capture *snapshot.Capture) *classifier {
+	c := newClassifier(ctx, l.rules, capture, capture.Tree, l.savedTree)
+	c.ReadSavedHeader = func(entry manifest.Entry) []byte {
+		header, err := l.readSavedChunk(ctx, entry, 0, nil)
+		if err != nil {
+			return nil // The content may have been collected after the lease expired.
+		}
+		return header
+	}
+	return c
+}
+
 // applyStoreRules gives each change its atomic group. It removes and lists the lock files, and the changes of the groups that were only read.
 // The deletion of a lock file that an earlier release saved is a change.
 func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Capture, changes changeList) (changeList, []*pb.SkippedPath, error) {
-	classifier := newClassifier(ctx, l.rules, capture, capture.Tree, l.savedTree)
+	classifier := l.newChangeClassifier(ctx, capture)
 	isWritten, specialClasses := map[*pathrules.Group]bool{}, map[string]pathrules.Class{}
 	changedPaths := map[*pathrules.Group][]string{}
 	isPlain := l.findPlainChanges(ctx, capture, changes)
@@ -78,11 +94,11 @@ func (l *CommitState) applyStoreRules(ctx context.Context, capture *snapshot.Cap
 		case class.Role == pathrules.Lock:
 			skipped = append(skipped, newSkippedLock(path, class))
 		case queriedBy[listed.group] != "":
-			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: "left by a reader of " + queriedBy[listed.group]})
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: readerReasonPrefix + queriedBy[listed.group]})
 		case listed.group == nil || isWritten[listed.group]:
 			return false
 		case class.Role != pathrules.GitIndex && listed.expand().after.Exists():
-			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: "left by a reader of " + class.Store})
+			skipped = append(skipped, &pb.SkippedPath{Path: []byte(path), Reason: readerReasonPrefix + class.Store})
 		}
 		return true
 	})
@@ -99,7 +115,7 @@ func (l *CommitState) findPlainChanges(ctx context.Context, capture *snapshot.Ca
 	length := len(changes)/runtime.GOMAXPROCS(0) + 1
 	for start := 0; start < len(changes); start += length {
 		group.Go(func() {
-			classifier := newClassifier(ctx, l.rules, capture, capture.Tree, l.savedTree)
+			classifier := l.newChangeClassifier(ctx, capture)
 			for index := start; index < min(start+length, len(changes)) && classifier.readErr == nil; index++ {
 				isPlain[index] = classifier.Classify(changes[index].GetPath()) == pathrules.Class{} && classifier.readErr == nil
 			}

@@ -2,6 +2,8 @@ package writeback
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -68,6 +70,8 @@ func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitReques
 	if err := l.checkBase(changes); err != nil {
 		return nil, err
 	}
+	// The fork gets a store that was only read as the mount has it, because its saved version may have been collected.
+	skipped = slices.DeleteFunc(skipped, func(path *pb.SkippedPath) bool { return strings.HasPrefix(path.GetReason(), readerReasonPrefix) })
 	var excluded []manifest.Entry
 	for _, path := range skipped[len(capture.Skipped):] {
 		excluded = append(excluded, manifest.Entry{Path: string(path.GetPath())})
