@@ -18,7 +18,7 @@ import (
 )
 
 // snapshotSourceInfix is in the source of every overlay mount that an executor makes, which is the mount's private directory.
-const snapshotSourceInfix = "/mounts/mounts/"
+const snapshotSourceInfix = "/mounts/overlay/mounts/"
 
 // HiddenPaths are the paths that a run must not reach.
 type HiddenPaths struct {
@@ -72,23 +72,38 @@ func hideSockets(hidden HiddenPaths, owner *client.Owner) error {
 		}
 	}
 	for directory, names := range socketNames {
-		info, err := os.Stat(directory + "/.")
-		if isUnreachable(err) {
-			continue
-		} else if err != nil {
+		if err := hideEntries(directory, names); err != nil && !isRemoved(directory) { // The directory of a mount socket ends with its run.
 			return err
-		}
-		if err := shadowDirectory(directory, names); err != nil {
-			return err
-		}
-		// Programs cannot work without a directory for temporary files, such as /tmp. Elsewhere, creating a file that would vanish must fail.
-		if info.Mode()&fs.ModeSticky == 0 {
-			if err := unix.Mount("", ".", "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, ""); err != nil {
-				return fmt.Errorf("make the cover of %q read-only: %w", directory, err)
-			}
 		}
 	}
 	return nil
+}
+
+// hideEntries shadows directory without the entries of the given names.
+func hideEntries(directory string, names []string) error {
+	info, err := os.Stat(directory + "/.")
+	if isUnreachable(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := shadowDirectory(directory, names); err != nil {
+		return err
+	}
+	// Programs cannot work without a directory for temporary files, such as /tmp. Elsewhere, creating a file that would vanish must fail.
+	if info.Mode()&fs.ModeSticky == 0 {
+		if err := unix.Mount("", ".", "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, ""); err != nil {
+			return fmt.Errorf("make the cover of %q read-only: %w", directory, err)
+		}
+	}
+	return nil
+}
+
+// isRemoved reports whether directory no longer exists, or is losing its name.
+func isRemoved(directory string) bool {
+	var stat unix.Stat_t
+	err := unix.Stat(directory, &stat)
+	return errors.Is(err, unix.ENOENT) || err == nil && stat.Nlink == 0
 }
 
 // isUnreachable reports whether err means that this process, and so the command, cannot reach a path.

@@ -155,6 +155,9 @@ func shadowDirectory(directory string, omitted []string) error {
 		default:
 			err = errors.Join(os.WriteFile(name, nil, 0o644), attachMount(clones[name], name))
 		}
+		if errors.Is(err, unix.ENOENT) { // The entry was deleted after it was cloned.
+			err = os.Remove(entry.Name())
+		}
 		if err != nil {
 			return fmt.Errorf("attach %q in %q: %w", entry.Name(), directory, err)
 		}
