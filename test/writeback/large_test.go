@@ -74,7 +74,11 @@ func TestOversizedContentIsRefusedBeforeItIsHashed(t *testing.T) {
 	_, err := cluster.Executors[0].Client.Create(t.Context(), "oversized", client.CreateOptions{From: source})
 	requireCode(t, err, client.ErrLimitExceeded)
 
-	r := newWorkspace(t, cluster, "").mount(0, "echo 1 > a; "+oversize)
+	// The executor hashes finished files in the background while they are within the limit, so it must find all of them finished at once.
+	r := newWorkspace(t, cluster, "").mount(0, "")
+	cluster.Executors[0].Pause()
+	r.execute("echo 1 > a; " + oversize + "; sleep 0.4")
+	cluster.Executors[0].Resume()
 	r.failCommit(plain, client.ErrLimitExceeded)
 	require.Less(t, cluster.Executors[0].ReadMetric("snapws_capture_hashed_bytes_total"), 100.0)
 	require.True(t, r.execute("rm sparse*").commit(plain).Changed)
