@@ -92,6 +92,9 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 	if delta == nil {
 		return nil
 	}
+	if err := state.CheckAncestors(delta); err != nil {
+		return err
+	}
 	if s.isDiskFull.Load() {
 		return s.newDiskFullError()
 	}

@@ -859,12 +859,14 @@ func (x *WorkspaceRecord) GetExpiresNs() int64 {
 
 // What commits have added since the last compaction.
 type CompactionDebt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	InlineCount   int64                  `protobuf:"varint,1,opt,name=inline_count,json=inlineCount,proto3" json:"inline_count,omitempty"`
-	InlineBytes   int64                  `protobuf:"varint,2,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
-	PackCount     int64                  `protobuf:"varint,3,opt,name=pack_count,json=packCount,proto3" json:"pack_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	InlineCount int64                  `protobuf:"varint,1,opt,name=inline_count,json=inlineCount,proto3" json:"inline_count,omitempty"`
+	InlineBytes int64                  `protobuf:"varint,2,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
+	PackCount   int64                  `protobuf:"varint,3,opt,name=pack_count,json=packCount,proto3" json:"pack_count,omitempty"`
+	// Since version 2. The aborted stages that left rows, which only a full pass removes.
+	AbortedStageCount int64 `protobuf:"varint,4,opt,name=aborted_stage_count,json=abortedStageCount,proto3" json:"aborted_stage_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CompactionDebt) Reset() {
@@ -914,6 +916,13 @@ func (x *CompactionDebt) GetInlineBytes() int64 {
 func (x *CompactionDebt) GetPackCount() int64 {
 	if x != nil {
 		return x.PackCount
+	}
+	return 0
+}
+
+func (x *CompactionDebt) GetAbortedStageCount() int64 {
+	if x != nil {
+		return x.AbortedStageCount
 	}
 	return 0
 }
@@ -2293,12 +2302,13 @@ const file_state_proto_rawDesc = "" +
 	"\n" +
 	"expires_ns\x18> \x01(\x03R\texpiresNsB\x10\n" +
 	"\x0e_garbage_clockB\x0f\n" +
-	"\r_queued_clock\"u\n" +
+	"\r_queued_clock\"\xa5\x01\n" +
 	"\x0eCompactionDebt\x12!\n" +
 	"\finline_count\x18\x01 \x01(\x03R\vinlineCount\x12!\n" +
 	"\finline_bytes\x18\x02 \x01(\x03R\vinlineBytes\x12\x1d\n" +
 	"\n" +
-	"pack_count\x18\x03 \x01(\x03R\tpackCount\"\x97\x02\n" +
+	"pack_count\x18\x03 \x01(\x03R\tpackCount\x12.\n" +
+	"\x13aborted_stage_count\x18\x04 \x01(\x03R\x11abortedStageCount\"\x97\x02\n" +
 	"\x10GenerationRecord\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x19\n" +

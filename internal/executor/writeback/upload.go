@@ -129,8 +129,11 @@ func (u *uploader) completeDirect(ctx context.Context, p *part, read snapshot.Ch
 func countBatchChanges(changes []*pb.Change) int {
 	const fieldOverhead = 6
 	byteCount := 0
+	var ancestors manifest.AncestorCounter
 	for count, change := range changes {
-		if byteCount += proto.Size(change) + fieldOverhead; count == manifest.MaxBatchChanges || count > 0 && byteCount > manifest.MaxBatchBytes {
+		byteCount += proto.Size(change) + fieldOverhead
+		isTooLarge := !ancestors.AddPath(string(change.GetEntry().GetPath())) || byteCount > manifest.MaxBatchBytes
+		if count == manifest.MaxBatchChanges || count > 0 && isTooLarge {
 			return count
 		}
 	}

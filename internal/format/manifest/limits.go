@@ -22,6 +22,10 @@ const (
 	MaxBatchChanges = 1024
 	// MaxBatchBytes bounds the encoded changes of a batch that has more than one.
 	MaxBatchBytes = 512 << 10
+	// MaxBatchAncestors and MaxBatchAncestorBytes bound the distinct directories above the paths of one batch, and their paths' total length.
+	// Storage writes a record for each. The ancestors of one path always fit.
+	MaxBatchAncestors     = 8192
+	MaxBatchAncestorBytes = 8 << 20
 	// MaxBatchesInFlight bounds, since version 2, the distance from a commit's first unstaged batch to the first that may not be sent yet.
 	MaxBatchesInFlight = 4
 	// MaxInlineBytes bounds the encoded inline chunks of one delta. More data goes into packs.

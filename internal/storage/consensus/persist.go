@@ -16,6 +16,8 @@ import (
 const (
 	// maxApplyBatchCount bounds how long the first proposer in a batch waits for the others.
 	maxApplyBatchCount = 128
+	// maxApplyBatchBytes ends a batch after the entry that exceeds it. An entry can write far more than its own size, and Pebble panics at 4 GB.
+	maxApplyBatchBytes = 16 << 20
 	// minEntryBytes is the least that an entry counts towards a checkpoint, which bounds the number
 	// of entries to apply again after a crash.
 	minEntryBytes = 1024
@@ -72,11 +74,11 @@ func (n *Node) applyCommitted(ctx context.Context, committed []*raftpb.Entry) er
 		if index := slices.IndexFunc(entries, isCheckEntry); index >= 0 {
 			entries = entries[:index+1]
 		}
-		committed = committed[len(entries):]
-		applied, err := n.applyBatch(entries)
+		applied, entries, err := n.applyBatch(entries)
 		if err != nil {
 			return err
 		}
+		committed = committed[len(entries):]
 		n.post(ctx, func() { n.core.MarkApplied(entries, applied) })
 	}
 	return nil
@@ -87,18 +89,25 @@ func isCheckEntry(entry *raftpb.Entry) bool {
 	return isCheck
 }
 
-func (n *Node) applyBatch(entries []*raftpb.Entry) (*pb.AppliedState, error) {
+// applyBatch applies at least one of the first candidates, and returns those.
+func (n *Node) applyBatch(candidates []*raftpb.Entry) (applied *pb.AppliedState, entries []*raftpb.Entry, _ error) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	start := time.Now()
 	batch := n.store.State().NewIndexedBatch()
 	defer batch.Close()
-	applied, results, err := replica.ApplyEntries(n.config.StateMachine, batch, n.applied.Load().AppliedState, entries)
-	if err != nil {
-		return nil, err
+	applied = n.applied.Load().AppliedState
+	var results []replica.Result
+	for len(entries) < len(candidates) && batch.Len() < maxApplyBatchBytes {
+		entries = candidates[:len(entries)+1]
+		next, entryResults, err := replica.ApplyEntries(n.config.StateMachine, batch, applied, entries[len(entries)-1:])
+		if err != nil {
+			return nil, nil, err
+		}
+		applied, results = next, append(results, entryResults...)
 	}
 	if err := n.store.CommitState(batch, applied); err != nil {
-		return nil, fmt.Errorf("write the state: %w", err)
+		return nil, nil, fmt.Errorf("write the state: %w", err)
 	}
 	n.publishApplied(applied)
 	n.waiters.resolve(results)
@@ -113,7 +122,7 @@ func (n *Node) applyBatch(entries []*raftpb.Entry) (*pb.AppliedState, error) {
 		n.unflushedBytes = n.drawCheckpointOffset()
 		n.flushes.push(applied.GetPosition().GetIndex())
 	}
-	return applied, nil
+	return applied, entries, nil
 }
 
 // drawCheckpointOffset varies the distance between checkpoints by a quarter, so that members do not flush at the same index.

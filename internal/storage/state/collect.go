@@ -16,6 +16,8 @@ const (
 	maxInlineCountDebt = 1024
 	maxInlineBytesDebt = 8 << 20
 	maxPackCountDebt   = 16
+	// maxAbortedStageDebt makes the pass a full one. A lookup steps over each aborted row of its path.
+	maxAbortedStageDebt = 16
 )
 
 // urgentClock is the position in the collection queue of a workspace that has too much debt.
@@ -34,7 +36,8 @@ func (t *transaction) updateCollectionQueue(workspace *pb.WorkspaceRecord) {
 	debt, clock := workspace.Debt, workspace.GarbageClock
 	if workspace.Status != statusLive && workspace.Status != statusHidden {
 		clock = nil
-	} else if debt.GetInlineCount() >= maxInlineCountDebt || debt.GetInlineBytes() >= maxInlineBytesDebt || debt.GetPackCount() >= maxPackCountDebt {
+	} else if debt.GetInlineCount() >= maxInlineCountDebt || debt.GetInlineBytes() >= maxInlineBytesDebt || debt.GetPackCount() >= maxPackCountDebt ||
+		debt.GetAbortedStageCount() >= maxAbortedStageDebt {
 		clock = new(int64(urgentClock))
 	}
 	old := workspace.QueuedClock
@@ -167,6 +170,7 @@ func (t *transaction) finishCollection(finish *pb.FinishCollection) (*pb.Result,
 	debt.InlineBytes = max(debt.InlineBytes-paid.GetInlineBytes(), 0)
 	debt.PackCount = max(debt.PackCount-paid.GetPackCount(), 0)
 	if finish.IsFull {
+		debt.AbortedStageCount = max(debt.AbortedStageCount-paid.GetAbortedStageCount(), 0)
 		workspace.GarbageClock = finish.GarbageClock
 		if workspace.GarbageIndex > finish.SnapshotIndex {
 			t.noteGarbage(workspace, finish.SnapshotClock-t.global.RetentionNs)

@@ -125,9 +125,10 @@ func (t *transaction) copyRows(source, workspace *pb.WorkspaceRecord, written *p
 	e := t.openEditor(workspace, nil, written)
 	defer e.close()
 	defer e.saveBatch()
+	var ancestors manifest.AncestorCounter
 	for path := range rows.scanUpperPaths(progress.Cursor, 1+len(source.Bases)-len(workspace.Bases)) {
 		version, _ := rows.advance(path, progress.Generation)
-		if !budget.spendBytes(len(path) + len(version.GetEntry().GetChunks())) {
+		if !budget.spendBytes(len(path)+len(version.GetEntry().GetChunks())) || !ancestors.AddPath(path) && t.isActive(format.StateVersion2) {
 			return []byte(path)
 		}
 		if inherited := e.rows.findInherited(path); !inherited.hasSameEntry(version) {

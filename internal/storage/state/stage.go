@@ -129,6 +129,9 @@ func (t *transaction) abortStage(stage *pb.StageRecord) {
 		t.deletePrefix(makeKey(tableBatch, stage.Id))
 	}
 	if workspace != nil {
+		if stage.PreparedBatchCount > 0 && t.isActive(format.StateVersion2) {
+			getDebt(workspace).AbortedStageCount++
+		}
 		t.noteGarbage(workspace, t.getRetentionStart())
 		t.saveWorkspace(workspace)
 	}

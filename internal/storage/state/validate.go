@@ -121,6 +121,19 @@ func parseDelta(delta *pb.Delta, lastPath string) ([]manifest.Entry, error) {
 	return parseChanges(changes, lastPath)
 }
 
+// CheckAncestors refuses a batch that would write too many summaries (I4). The leader calls it and not apply, so it holds at every format version.
+func CheckAncestors(delta *pb.Delta) error {
+	var ancestors manifest.AncestorCounter
+	for _, change := range delta.GetChanges() {
+		if !ancestors.AddPath(string(change.GetEntry().GetPath())) {
+			return apierror.New(apierror.LimitExceeded,
+				"the paths of a batch have more than %d parent directories, or those have more than %d bytes; an upgraded executor sends smaller batches",
+				manifest.MaxBatchAncestors, manifest.MaxBatchAncestorBytes)
+		}
+	}
+	return nil
+}
+
 // parseChanges is parseDelta for a batch whose limits were checked.
 func parseChanges(changes []*pb.Change, lastPath string) ([]manifest.Entry, error) {
 	entries := make([]manifest.Entry, len(changes))

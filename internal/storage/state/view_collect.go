@@ -22,6 +22,9 @@ const (
 // maxGarbageCount bounds the generations or keys that one scan lists.
 const maxGarbageCount = 1 << 20
 
+// maxGarbageBytes bounds the size of those keys.
+const maxGarbageBytes = 256 << 20
+
 func getFullPassClock(global *pb.GlobalRecord, garbageClock int64) int64 {
 	return garbageClock + global.RetentionNs + max(global.RetentionNs/collectionDelayDivisor, int64(MinCollectionDelay))
 }
@@ -71,7 +74,8 @@ func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, er
 	global, debt, purgeIndex := v.getGlobal(), getDebt(workspace), v.getPendingPurgeIndex(workspace.Id)
 	finish := &pb.FinishCollection{
 		WorkspaceId: workspace.Id, SnapshotIndex: global.Index, SnapshotClock: global.Clock, PaidDebt: debt,
-		IsFull: isForced || purgeIndex != 0 || workspace.GarbageClock != nil && getFullPassClock(global, *workspace.GarbageClock) <= global.Clock,
+		IsFull: isForced || purgeIndex != 0 || debt.AbortedStageCount >= maxAbortedStageDebt ||
+			workspace.GarbageClock != nil && getFullPassClock(global, *workspace.GarbageClock) <= global.Clock,
 	}
 	expiry := Expiry{Finish: finish, IsIdle: workspace.QueuedClock == nil && debt.InlineCount+debt.PackCount == 0, PurgeIndex: purgeIndex}
 	if !finish.IsFull {
@@ -174,11 +178,12 @@ type Garbage struct {
 	OldestGeneration uint64
 	// IsTruncated means that Keys is only a prefix of the garbage.
 	IsTruncated bool
+	keyBytes    int
 }
 
 func (g *Garbage) add(t table, suffix []byte) {
-	if g.IsTruncated = len(g.Keys) == maxGarbageCount; !g.IsTruncated {
-		g.Keys = append(g.Keys, slices.Concat([]byte{byte(t)}, suffix))
+	if g.IsTruncated = len(g.Keys) == maxGarbageCount || g.keyBytes >= maxGarbageBytes; !g.IsTruncated {
+		g.Keys, g.keyBytes = append(g.Keys, slices.Concat([]byte{byte(t)}, suffix)), g.keyBytes+len(suffix)
 	}
 }
 

@@ -1,0 +1,22 @@
+package manifest
+
+// An AncestorCounter counts the distinct ancestors of sorted paths, without the root. For paths in another order it gives an upper bound.
+type AncestorCounter struct {
+	previousPath     string
+	count, byteCount int
+}
+
+// AddPath adds the ancestors of path, and reports whether all so far fit one batch.
+func (c *AncestorCounter) AddPath(path string) bool {
+	index := 0
+	for index < min(len(path), len(c.previousPath)) && path[index] == c.previousPath[index] {
+		index++
+	}
+	for ; index < len(path); index++ {
+		if path[index] == '/' {
+			c.count, c.byteCount = c.count+1, c.byteCount+index
+		}
+	}
+	c.previousPath = path
+	return c.count <= MaxBatchAncestors && c.byteCount <= MaxBatchAncestorBytes
+}

@@ -1,0 +1,9 @@
+# Commits in deep directories crashed or stalled every storage node
+
+- **Found by** two independent testers (models).
+- **Symptom.** 24 commits of 64 empty files, each 2,000 directories deep, ended in `pebble: batch too large`, again at every start. 1,000 files at a depth of 240 stalled all workspaces for 3 s.
+- **Cause.** A change writes one summary for each ancestor, under its whole path, and nothing bounded the ancestors of a log entry. A Pebble batch took up to 128 entries, whatever they wrote.
+- **Fix.** A Pebble batch ends once it has 16 MiB, which also lets a crashed cluster start. A log entry has at most 8,192 ancestors with 8 MiB of paths: executors split their deltas, a fork
+  ends its step, and the leader refuses a larger entry. That check is the leader's and not apply's, so it also holds at format version 1. One scan of collection lists at most 256 MiB of keys.
+- **Cost** (not measured). Such a commit is staged. An executor of the release gets `limit_exceeded` for it, and keeps its changes.
+- **Tests.** `TestApplyBatchIsBoundedByItsWrites`, `TestCommitWithManyAncestorsIsSplitIntoBatches`, `TestForkOfDeepChangesDoesBoundedWorkPerEntry`.
