@@ -40,6 +40,9 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	if s.replica.IsOverridePending() { // Their removal fences the earlier mounts, so it must come first in the log.
 		return nil, apierror.New(apierror.Unavailable, "the members that were declared lost are being removed")
 	}
+	if request.GetIsWithdrawal() {
+		return s.withdrawCommand(ctx, command, sender)
+	}
 	command.Session, command.Rejection = sender.Name, nil
 	if err := s.checkContent(ctx, command); err != nil {
 		if code := apierror.From(err).Code; code.IsRetryable() {

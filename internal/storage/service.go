@@ -87,7 +87,10 @@ func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspaces
 }
 
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
-	return answerRead(ctx, s.replica, 0, request, (*state.View).ReadLog)
+	if err := s.waitForQueuedCommits(ctx, request.GetWorkspace()); err != nil {
+		return nil, err
+	}
+	return queryState(s.replica, func(view *state.View) (*pb.ReadLogResponse, error) { return view.ReadLog(request) })
 }
 
 func (s *service) LookupRequest(ctx context.Context, request *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error) {

@@ -27,8 +27,10 @@ type ProposeRequest struct {
 	// OpenMount: the generation that the sender has cached, if any.
 	CachedWorkspaceId []byte `protobuf:"bytes,2,opt,name=cached_workspace_id,json=cachedWorkspaceId,proto3" json:"cached_workspace_id,omitempty"`
 	CachedGeneration  uint64 `protobuf:"varint,3,opt,name=cached_generation,json=cachedGeneration,proto3" json:"cached_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Do not apply the command. The result is the one that is recorded for it, or else a refusal with upload_expired, which is then recorded.
+	IsWithdrawal  bool `protobuf:"varint,4,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeRequest) Reset() {
@@ -80,6 +82,13 @@ func (x *ProposeRequest) GetCachedGeneration() uint64 {
 		return x.CachedGeneration
 	}
 	return 0
+}
+
+func (x *ProposeRequest) GetIsWithdrawal() bool {
+	if x != nil {
+		return x.IsWithdrawal
+	}
+	return false
 }
 
 type ProposeResponse struct {
@@ -2316,11 +2325,12 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\x9b\x01\n" +
+	"\rstorage.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\rcommand.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vfiles.proto\x1a\vstate.proto\x1a\vusage.proto\x1a\vwatch.proto\"\xc0\x01\n" +
 	"\x0eProposeRequest\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x12.\n" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
-	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\"\xd0\x01\n" +
+	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\x12#\n" +
+	"\ris_withdrawal\x18\x04 \x01(\bR\fisWithdrawal\"\xd0\x01\n" +
 	"\x0fProposeResponse\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +

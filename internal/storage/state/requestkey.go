@@ -73,7 +73,7 @@ func (s *store) checkRepeat(command *pb.Command, first *pb.Result, isOwnScope bo
 // recordKeyedResult makes result that of the request's key, unless the key has one or the sender will try again.
 func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 	keys := listScopedKeys(r.Command)
-	if keys == nil || result.Replayed || !isFinalForKey(r.Command, result) {
+	if keys == nil || result.Replayed || !t.isFinalForKey(r.Command, result) {
 		return
 	}
 	if t.isActive(format.StateVersion2) {
@@ -85,7 +85,11 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 }
 
 // isFinalForKey excludes the refusals after which the sender tries again with the same request_key.
-func isFinalForKey(command *pb.Command, result *pb.Result) bool {
+// Since version 2 that is each refusal of a commit except a conflict: the others concern one mount or one moment, as base_expired does.
+func (t *transaction) isFinalForKey(command *pb.Command, result *pb.Result) bool {
 	code := apierror.Code(result.Error.GetCode())
+	if result.Error != nil && command.GetCommit() != nil && code != apierror.Conflict && t.isActive(format.StateVersion2) {
+		return false
+	}
 	return result.Error == nil || !command.GetCommit().GetProvisional() && !code.IsRetryable() && code != apierror.UploadExpired
 }
