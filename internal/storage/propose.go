@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -10,6 +11,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	consensusreplica "github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -92,6 +94,15 @@ func (s *service) newNotLeaderError() error {
 // checkContent does the checks of a delta that are too costly for apply, or need pack indexes.
 func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 	delta := state.GetDelta(command)
+	records := slices.Concat(delta.GetPacks(), command.GetCompactWorkspace().GetAddedPacks())
+	if update := command.GetUpdatePack(); update != nil {
+		records = append(records, update.GetPack())
+	}
+	for _, record := range records { // Apply accepts more records than readers do.
+		if _, err := pack.ParseLayout(record); err != nil {
+			return err
+		}
+	}
 	if delta == nil {
 		return nil
 	}
@@ -125,7 +136,13 @@ func (s *service) checkPackedChunks(ctx context.Context, command *pb.Command) er
 	if err := s.replica.ReadState(func(view *state.View) (err error) {
 		hashes, packs, err = view.ListPackedChunks(command)
 		return err
-	}); err != nil || len(hashes) == 0 {
+	}); err != nil {
+		return err
+	}
+	// For a pack that is in the catalog, packs has the catalog's record in place of the command's.
+	listed := state.GetDelta(command).GetPacks()
+	uploaded := slices.DeleteFunc(slices.Clone(packs), func(record *pb.Pack) bool { return !slices.Contains(listed, record) })
+	if err := s.packs.CheckUploadedPacks(ctx, uploaded); err != nil || len(hashes) == 0 {
 		return err
 	}
 	return s.packs.CheckPacksContain(ctx, packs, hashes)

@@ -67,8 +67,7 @@ func (b *Builder) finishAs(packID id.Pack) (Layout, []byte) {
 		PackID: packID, ID: id.New[id.Layout](),
 		FrameBytes: len(b.data), ChunkCount: len(b.entries) / entrySize, DataShards: 1,
 	}
-	data := byteOrder.AppendUint32(append(b.data, indexMagic...), formatVersion)
-	data = append(append(data, layout.PackID[:]...), b.entries...)
+	data := append(appendIndexHeader(b.data, packID), b.entries...)
 	checksum := chunk.ComputeHash(data[layout.FrameBytes:])
 	return layout, append(data, checksum[:]...)
 }

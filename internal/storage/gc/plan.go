@@ -127,7 +127,7 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 	})
 	var packs, lost, selected []*source
 	for _, record := range p.inventory.Packs {
-		if redundancy.IsLost(p.replica.GetMembership(), record.Pack) {
+		if _, err := pack.ParseLayout(record.Pack); err != nil || redundancy.IsLost(p.replica.GetMembership(), record.Pack) {
 			lost = append(lost, &source{pack: record, storedBytes: record.Pack.Size})
 			continue
 		}

@@ -111,8 +111,8 @@ func (d *shardDirectory) getAvailableBytes() (available, withReserve int64, err 
 	return available, free - min(int64(usage.TotalBytes/200), maxReserveHeadroom), nil
 }
 
-// writeShard stores a shard durably and returns the clock of its receipt. source is positioned after the header.
-func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, usesReserve bool, getClock func() int64) (int64, error) {
+// writeShard stores a shard durably and returns the clock of its receipt. source is positioned after the header. check may be nil.
+func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, usesReserve bool, check fileCheck, getClock func() int64) (int64, error) {
 	unlock, ok := d.lockShard(header.ID)
 	if !ok {
 		return 0, apierror.New(apierror.Busy, "shard %s is being written or deleted", header.ID)
@@ -127,7 +127,7 @@ func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, u
 	}
 
 	path := d.getPath(header.ID)
-	err := d.writeFile(path+temporarySuffix, header, source)
+	err := d.writeFile(path+temporarySuffix, header, source, check)
 	if err == nil {
 		err = d.fs.Rename(path+temporarySuffix, path)
 	}
@@ -148,7 +148,7 @@ func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, u
 }
 
 // writeShardOfPack stores the shard that header names, given the data of the whole pack.
-func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, header pack.ShardHeader, getClock func() int64) error {
+func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, header pack.ShardHeader, check fileCheck, getClock func() int64) error {
 	shards, err := layout.EncodeShards(data)
 	if err != nil {
 		return err
@@ -157,11 +157,11 @@ func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, heade
 	if _, err := pack.ReadShardHeader(source, header.ID); err != nil {
 		return err
 	}
-	_, err = d.writeShard(header, source, false, getClock)
+	_, err = d.writeShard(header, source, false, check, getClock)
 	return err
 }
 
-func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source io.Reader) error {
+func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source io.Reader, check fileCheck) error {
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -170,8 +170,13 @@ func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source 
 	if err := header.CopyFile(&writebackWriter{file: file}, source); err != nil {
 		return err
 	}
+	if check != nil {
+		if err := check(header, file); err != nil {
+			return err
+		}
+	}
 	err = file.Sync()
-	if err != nil && !errors.Is(err, syscall.ENOSPC) { // Delayed allocation reports a full disk here, for this file only.
+	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) { // Delayed allocation reports a full disk here, for this file only.
 		d.fail(fmt.Errorf("fsync %q: %w", path, err))
 	}
 	if header.GetFileSize() >= minUncachedSize {
@@ -207,10 +212,10 @@ func (d *shardDirectory) syncDirectory(path string) error {
 	return err
 }
 
-// readShard opens a shard and calls read. It marks the shard as damaged if that finds corruption or an I/O error.
+// readShard opens a shard and calls read. It marks the shard as damaged if that finds corruption, or cannot open or read the file.
 func (d *shardDirectory) readShard(shardID pack.ShardID, read func(pack.ShardHeader, io.ReaderAt) error) (err error) {
 	defer func() {
-		if errors.Is(err, chunk.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+		if _, isFileError := errors.AsType[fileError](err); errors.Is(err, chunk.ErrCorrupt) || isFileError && !isResourceShortage(err) {
 			d.markDamaged(shardID, err)
 		}
 	}()
@@ -218,17 +223,38 @@ func (d *shardDirectory) readShard(shardID pack.ShardID, read func(pack.ShardHea
 	if errors.Is(err, fs.ErrNotExist) {
 		return apierror.New(apierror.NotFound, "shard %s is missing", shardID)
 	} else if err != nil {
-		return err
+		return fileError{err}
 	}
 	defer file.Close()
-	header, err := pack.ReadShardHeader(file, shardID)
+	header, err := pack.ReadShardHeader(io.NewSectionReader(fileErrorReader{file}, 0, int64(pack.ShardHeaderSize)), shardID)
 	if err != nil {
 		return err
 	}
 	if header.GetFileSize() >= minUncachedSize {
-		return read(header, bypassPageCache(file))
+		return read(header, fileErrorReader{bypassPageCache(file)})
 	}
-	return read(header, file)
+	return read(header, fileErrorReader{file})
+}
+
+// fileError is a failure of a shard's file, as opposed to one of the connection that receives its data.
+type fileError struct{ error }
+
+func (e fileError) Unwrap() error { return e.error }
+
+// fileErrorReader returns each error other than io.EOF as a fileError.
+type fileErrorReader struct{ file io.ReaderAt }
+
+func (r fileErrorReader) ReadAt(destination []byte, offset int64) (int, error) {
+	count, err := r.file.ReadAt(destination, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fileError{err}
+	}
+	return count, err
+}
+
+// isResourceShortage reports whether err says nothing about the file.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EINTR)
 }
 
 // markDamaged keeps the file: its other blocks stay readable, and repair may need them.
@@ -270,10 +296,7 @@ func (d *shardDirectory) removeShardIf(shardID pack.ShardID, isRemovable func(st
 		return nil
 	}
 	defer unlock()
-	d.mutex.Lock()
-	storedClock := d.storedClocks[shardID]
-	d.mutex.Unlock()
-	if !isRemovable(storedClock) {
+	if !isRemovable(d.getStoredClock(shardID)) {
 		return nil
 	}
 	info, err := d.fs.Stat(d.getPath(shardID))
@@ -288,6 +311,12 @@ func (d *shardDirectory) removeShardIf(shardID pack.ShardID, isRemovable func(st
 	defer d.mutex.Unlock()
 	delete(d.isDamaged, shardID)
 	return nil
+}
+
+func (d *shardDirectory) getStoredClock(shardID pack.ShardID) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.storedClocks[shardID]
 }
 
 // forgetReceipts drops the clocks below horizon.

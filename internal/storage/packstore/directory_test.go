@@ -37,7 +37,7 @@ func generateShard(number int) (pack.ShardHeader, []byte) {
 func writeShard(directory *shardDirectory, number int) error {
 	header, data := generateShard(number)
 	file, _ := io.ReadAll(header.NewFileReader(data))
-	_, err := directory.writeShard(header, bytes.NewReader(file[pack.ShardHeaderSize:]), false, func() int64 { return 1 })
+	_, err := directory.writeShard(header, bytes.NewReader(file[pack.ShardHeaderSize:]), false, nil, func() int64 { return 1 })
 	return err
 }
 
@@ -199,7 +199,7 @@ func TestUploadDamagedInTransitIsNotStored(t *testing.T) {
 	header, data := generateShard(1)
 	file, _ := io.ReadAll(header.NewFileReader(data))
 	file[len(file)-100] ^= 1
-	_, err = directory.writeShard(header, bytes.NewReader(file[pack.ShardHeaderSize:]), false, nil)
+	_, err = directory.writeShard(header, bytes.NewReader(file[pack.ShardHeaderSize:]), false, nil, nil)
 	require.ErrorIs(t, err, chunk.ErrCorrupt)
 	names, err := directory.fs.List("/packs")
 	require.NoError(t, err)

@@ -84,8 +84,13 @@ func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, 
 	if request.ContentLength != header.GetFileSize() {
 		return nil, apierror.New(apierror.InvalidArgument, "shard %s has Content-Length %d, expected %d", shardID, request.ContentLength, header.GetFileSize())
 	}
-	usesReserve := request.Header.Get(packclient.ReserveHeader) != "" && transport.GetPeer(request.Context()).Role == identity.Storage
-	clock, err := s.shards.writeShard(header, body, usesReserve, s.config.Replica.GetClock)
+	usesReserve, check := request.Header.Get(packclient.ReserveHeader) != "", s.checkReplaceable
+	if transport.GetPeer(request.Context()).Role != identity.Storage {
+		usesReserve, check = false, func(header pack.ShardHeader, file io.ReaderAt) error {
+			return s.checkExecutorUpload(request.Context(), header, file)
+		}
+	}
+	clock, err := s.shards.writeShard(header, body, usesReserve, check, s.config.Replica.GetClock)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/jellydator/ttlcache/v3"
 
-	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/pack"
 )
 
@@ -15,18 +14,18 @@ const (
 	indexIdleTimeout = 15 * time.Minute
 )
 
-// indexCache holds the pack indexes that were used recently.
+// indexCache holds the pack indexes that were used recently. An entry shows that its layout, not only its pack, was readable.
 type indexCache struct {
-	*ttlcache.Cache[id.Pack, *pack.Index]
+	*ttlcache.Cache[pack.Layout, *pack.Index]
 }
 
 func newIndexCache() indexCache {
-	return indexCache{ttlcache.New(ttlcache.WithMaxCost(indexCacheBytes, func(item ttlcache.CostItem[id.Pack, *pack.Index]) uint64 {
+	return indexCache{ttlcache.New(ttlcache.WithMaxCost(indexCacheBytes, func(item ttlcache.CostItem[pack.Layout, *pack.Index]) uint64 {
 		return uint64(item.Value.GetMemorySize()) + 256
 	}))}
 }
 
-func (c indexCache) add(packID id.Pack, index *pack.Index) {
+func (c indexCache) add(layout pack.Layout, index *pack.Index) {
 	c.DeleteExpired()
-	c.Set(packID, index, indexIdleTimeout)
+	c.Set(layout, index, indexIdleTimeout)
 }

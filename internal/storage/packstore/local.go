@@ -33,14 +33,9 @@ func (s *Store) maintainLocalShards(ctx context.Context) error {
 	if s.bootClock == nil {
 		s.bootClock = new(s.config.Replica.GetClock())
 	}
-	horizon, err := readCatalog(s, Catalog.GetUploadHorizon)
-	if err != nil {
-		return err
-	}
-
-	isListed, listedBytes, missingCount := map[pack.ShardID]bool{}, int64(0), 0
-	err = s.scanOwnShards(ctx, func(record *pb.Pack, header pack.ShardHeader) error {
-		isListed[header.ID], listedBytes = true, listedBytes+header.GetFileSize()
+	listedBytes, missingCount := int64(0), 0
+	err := s.scanOwnShards(ctx, func(record *pb.Pack, header pack.ShardHeader) error {
+		listedBytes += header.GetFileSize()
 		if s.needsRebuild(record, header) {
 			missingCount++
 		}
@@ -51,13 +46,18 @@ func (s *Store) maintainLocalShards(ctx context.Context) error {
 	}
 	storedBytes.Set(float64(listedBytes))
 	missingShardCount.Set(float64(missingCount))
-	sweepErr := s.sweepShards(isListed, horizon)
 	if missingCount > 0 {
 		s.isRepaired.Store(false)
+	}
+	sweepErr := s.sweepShards(ctx)
+	if missingCount > 0 {
 		if err := s.rebuildMissingShards(ctx); err != nil {
 			return err
 		}
 		missingShardCount.Set(0)
+	}
+	if s.config.OnRepaired != nil {
+		s.config.OnRepaired()
 	}
 	s.isRepaired.Store(true)
 	return sweepErr
@@ -72,32 +72,6 @@ func (s *Store) scanOwnShards(ctx context.Context, visit func(*pb.Pack, pack.Sha
 		}
 		return nil
 	})
-}
-
-// sweepShards deletes files that can never be listed again. horizon was read before the scan that
-// produced isListed, so an entry after that scan cannot carry a receipt below it. Files of earlier
-// boots count as stored at bootClock, which is at least the clock of any receipt for them.
-func (s *Store) sweepShards(isListed map[pack.ShardID]bool, horizon int64) error {
-	shardIDs, err := s.shards.listShards()
-	if err != nil {
-		return err
-	}
-	for _, shardID := range shardIDs {
-		if isListed[shardID] {
-			continue
-		}
-		isDropped, err := readCatalog(s, func(catalog Catalog) (bool, error) { return catalog.IsLayoutDropped(shardID.Layout) })
-		if err == nil {
-			err = s.shards.removeShardIf(shardID, func(storedClock int64) bool {
-				return !s.hold.isActive() && (isDropped || max(storedClock, *s.bootClock) < horizon)
-			})
-		}
-		if err != nil {
-			return fmt.Errorf("sweep shard %s: %w", shardID, err)
-		}
-	}
-	s.shards.forgetReceipts(horizon)
-	return nil
 }
 
 // needsRebuild is false for a shard of a lost pack, which would keep the node recovering for ever.
@@ -122,7 +96,7 @@ func (s *Store) rebuildShard(ctx context.Context, record *pb.Pack, header pack.S
 	if err != nil {
 		return fmt.Errorf("rebuild shard %s: %w", header.ID, err)
 	}
-	if err := s.shards.writeShardOfPack(layout, data, header, s.config.Replica.GetClock); err != nil {
+	if err := s.shards.writeShardOfPack(layout, data, header, s.checkReplaceable, s.config.Replica.GetClock); err != nil {
 		return err
 	}
 	repairedShardCount.Inc()

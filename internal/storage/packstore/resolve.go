@@ -3,6 +3,7 @@ package packstore
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -32,16 +33,16 @@ func (s *Store) LoadIndex(ctx context.Context, record *pb.Pack) (*pack.Index, er
 	if err != nil {
 		return nil, err
 	}
-	if item := s.indexes.Get(layout.PackID); item != nil {
+	if item := s.indexes.Get(layout); item != nil {
 		return item.Value(), nil
 	}
-	index, err, _ := s.indexLoads.Do(string(layout.PackID[:]), func() (any, error) {
+	index, err, _ := s.indexLoads.Do(fmt.Sprint(layout), func() (any, error) {
 		// Concurrent callers share the load, so it must outlive the first one.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), indexLoadTimeout)
 		defer cancel()
 		index, err := s.config.Client.ReadIndex(ctx, record)
 		if err == nil {
-			s.indexes.add(layout.PackID, index)
+			s.indexes.add(layout, index)
 		}
 		return index, err
 	})
@@ -176,8 +177,14 @@ func (s *Store) CheckPacksContain(ctx context.Context, records []*pb.Pack, hashe
 		return nil
 	case search.loadErr == nil:
 		return apierror.New(apierror.InvalidArgument, "chunk %s is not inline, in a named source or in an uploaded pack", hashes[search.missing[0]])
-	case apierror.HasCode(search.loadErr, apierror.InvalidArgument):
-		return search.loadErr
+	}
+	return s.classifyLoadError(records, search.loadErr)
+}
+
+// classifyLoadError returns the verdict on a command with records after an index could not be loaded. It is nil if apply will refuse the command.
+func (s *Store) classifyLoadError(records []*pb.Pack, loadErr error) error {
+	if apierror.HasCode(loadErr, apierror.InvalidArgument) {
+		return loadErr
 	}
 	horizon, err := readCatalog(s, Catalog.GetUploadHorizon)
 	isCounted := func(shard *pb.Shard, member *pb.Member) bool {
@@ -188,5 +195,5 @@ func (s *Store) CheckPacksContain(ctx context.Context, records []*pb.Pack, hashe
 	}) {
 		return nil
 	}
-	return apierror.New(apierror.Unavailable, "check the uploaded packs: %w", search.loadErr)
+	return apierror.New(apierror.Unavailable, "check the uploaded packs: %w", loadErr)
 }

@@ -56,7 +56,7 @@ func (s *Seeder) WritePack(placed *pb.Pack, read func(pack.Layout) ([]byte, erro
 		if err != nil {
 			return err
 		}
-		return s.shards.writeShardOfPack(layout, data, header, func() int64 { return 0 })
+		return s.shards.writeShardOfPack(layout, data, header, nil, func() int64 { return 0 })
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package packstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"golang.org/x/sync/errgroup"
@@ -68,7 +69,10 @@ func (s service) CheckShard(_ context.Context, request *pb.CheckShardRequest) (*
 		return nil, err
 	}
 	expected := layout.GetShardHeader(request.GetIndex())
-	err = s.store.shards.readShard(expected.ID, func(_ pack.ShardHeader, file io.ReaderAt) error {
+	err = s.store.shards.readShard(expected.ID, func(stored pack.ShardHeader, file io.ReaderAt) error {
+		if stored.PackID != expected.PackID {
+			return fmt.Errorf("%w: shard %s belongs to pack %s, expected %s", chunk.ErrCorrupt, expected.ID, stored.PackID, expected.PackID)
+		}
 		return expected.CopyRange(io.Discard, file, 0, expected.DataSize)
 	})
 	if err != nil {

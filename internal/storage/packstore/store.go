@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -89,6 +90,8 @@ type Config struct {
 	// ReencodeRate bounds the bytes a second that background re-encoding reads and writes. Congestion lowers the actual rate.
 	ReencodeRate int64
 	FS           vfs.FS
+	// OnRepaired, if not nil, is called whenever a pass has found every shard that the catalog lists for this node.
+	OnRepaired func()
 }
 
 // Store is safe for concurrent use.
@@ -99,6 +102,12 @@ type Store struct {
 	indexLoads singleflight.Group
 	admission  admission
 	peers      peerMonitor
+	// listedLayouts has the layouts of the latest scan of the catalog, or nil before the first.
+	listedLayouts     atomic.Pointer[map[id.Layout]bool]
+	layoutScans       singleflight.Group
+	verificationSlots *semaphore.Weighted
+	// invalidRecordWarnings limits the log lines about records that no reader accepts.
+	invalidRecordWarnings rate.Sometimes
 
 	hold       sweepHold
 	isRepaired atomic.Bool
@@ -120,7 +129,7 @@ func Open(config Config) (*Store, error) {
 	config.ScrubRate, config.FS = cmp.Or(config.ScrubRate, DefaultScrubRate), cmp.Or(config.FS, vfs.Default)
 	store := &Store{
 		config: config, admission: newAdmission(), peers: peerMonitor{states: map[uint64]peerState{}},
-		indexes:   newIndexCache(),
+		indexes: newIndexCache(), verificationSlots: semaphore.NewWeighted(maxConcurrentVerifications), invalidRecordWarnings: rate.Sometimes{Interval: time.Hour},
 		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
 		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
 		pacer: newBackgroundPacer(cmp.Or(config.ReencodeRate, DefaultReencodeRate)),
@@ -200,21 +209,32 @@ func (s *Store) repeatPass(ctx context.Context, name string, wakeup wakeup, pass
 }
 
 // ScanCatalog calls visit for every pack that stays in the catalog during the scan. It holds no snapshot while visit runs.
+// It skips an invalid record, which no node can read or repair.
 func (s *Store) ScanCatalog(ctx context.Context, visit func(*pb.Pack, pack.Layout) error) error {
+	return s.scanRecords(ctx, func(record *pb.Pack) error {
+		layout, err := pack.ParseLayout(record)
+		if err == nil {
+			return visit(record, layout)
+		}
+		s.invalidRecordWarnings.Do(func() { slog.Warn("pack maintenance skips an invalid record", "error", err) })
+		return nil
+	})
+}
+
+func (s *Store) scanRecords(ctx context.Context, visit func(*pb.Pack) error) error {
 	for after := (id.Pack{}); ; {
 		page, err := readCatalog(s, func(catalog Catalog) ([]*pb.Pack, error) { return catalog.ListPacks(after, catalogPageSize) })
 		if err != nil || len(page) == 0 {
 			return err
 		}
 		for _, record := range page {
-			layout, err := pack.ParseLayout(record)
-			if err = cmp.Or(ctx.Err(), err); err == nil {
-				err = visit(record, layout)
-			}
-			if err != nil {
+			if err := ctx.Err(); err != nil {
 				return err
 			}
-			after = layout.PackID
+			if err := visit(record); err != nil {
+				return err
+			}
+			after = id.Pack(record.GetId())
 		}
 	}
 }

@@ -32,7 +32,7 @@ func TestTwoNodesKeepSealedPacksReadable(t *testing.T) {
 	split := layout.ToProto(nil)
 	split.Version = record.GetVersion()
 	for index, node := range cluster.Nodes {
-		response, err := cluster.Client.PutShard(t.Context(), node.GetMember(), layout.GetShardHeader(uint32(index)), shards[index])
+		response, err := node.Client.PutShard(t.Context(), node.GetMember(), layout.GetShardHeader(uint32(index)), shards[index])
 		require.NoError(t, err)
 		split.Shards = append(split.Shards, response.GetReceipt())
 	}
