@@ -11,7 +11,6 @@ import (
 	"github.com/quillfern/snapws/internal/admin/provision"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
-	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -238,21 +237,22 @@ func (a *app) newClusterDeclareLostCommand() *cobra.Command {
 	var isAccepted bool
 	command := a.newCommand("declare-lost NAME...", `Recover from the permanent loss of a majority of the storage nodes
 
-The named nodes are removed without a quorum. Run it on one survivor, as the node's user,
-and restart that node; it tells the other survivors, which must all be running.
+The named nodes are removed without a quorum. Run it on one survivor, and restart that node
+within 15 minutes; it tells the other survivors, which must all be running.
+The override is refused, or discarded, if a named node answers before that restart.
 It is not needed while a majority runs, nor for nodes that return with empty disks.
 
 `+dataLossWarning,
 		"snapws cluster declare-lost --identity-dir /etc/snapws/storage --accept-data-loss storage-2 storage-3 storage-4",
-		func(_ context.Context, names []string) error {
+		func(ctx context.Context, names []string) error {
 			if !isAccepted {
 				return newUsageError("this can lose data, so it requires --accept-data-loss.\n%s", dataLossWarning)
 			}
-			if err := consensus.DeclareLost(identityDirectory, names); err != nil {
+			if err := provision.DeclareLost(ctx, identityDirectory, names); err != nil {
 				return apierror.New(apierror.InvalidArgument, "%w", err)
 			}
 			return a.printApplied(map[string]any{"lost": names}, func(out *textWriter) {
-				out.printLine("Recorded. Restart this node to apply it.\n\n" + dataLossWarning)
+				out.printLine("Recorded. Restart this node within 15 minutes to apply it.\n\n" + dataLossWarning)
 			})
 		})
 	addNameFlag(command.Flags(), &identityDirectory, "identity-dir", "identity `directory` of the surviving storage node (required)")

@@ -100,6 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	packClient := packclient.New(httpClient, local, self.Zone)
 	config.Packs.Directory = filepath.Join(config.DataDirectory, packstore.DirectoryName)
 	config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = local.nodeID, local, packClient
+	config.Packs.OnRepaired = local.ClaimDataDirectory
 	packs, err := packstore.Open(config.Packs)
 	if err != nil {
 		cancel()

@@ -255,11 +255,16 @@ func (x *KnownConfiguration) GetLostIds() []uint64 {
 }
 
 // ConsensusIdentity is stored outside the data directory. Its presence marks the node as initialized.
+// The override and the data directory's owner file have the same form.
 type ConsensusIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Known         *KnownConfiguration    `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	NodeId  uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Known   *KnownConfiguration    `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	// In an override, the wall time at which it was recorded.
+	DeclaredTimeNs int64 `protobuf:"varint,4,opt,name=declared_time_ns,json=declaredTimeNs,proto3" json:"declared_time_ns,omitempty"`
+	// The CRC-32 of all earlier bytes of the encoding, which it ends. The first release wrote none.
+	Checksum      *uint32 `protobuf:"fixed32,15,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +318,20 @@ func (x *ConsensusIdentity) GetKnown() *KnownConfiguration {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *ConsensusIdentity) GetDeclaredTimeNs() int64 {
+	if x != nil {
+		return x.DeclaredTimeNs
+	}
+	return 0
+}
+
+func (x *ConsensusIdentity) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
 }
 
 // LogState is written atomically with every batch of log entries.
@@ -992,11 +1011,14 @@ const file_consensus_proto_rawDesc = "" +
 	"removedIds\"o\n" +
 	"\x12KnownConfiguration\x12>\n" +
 	"\rconfiguration\x18\x01 \x01(\v2\x18.snapws.v1.ConfigurationR\rconfiguration\x12\x19\n" +
-	"\blost_ids\x18\x02 \x03(\x04R\alostIds\"{\n" +
+	"\blost_ids\x18\x02 \x03(\x04R\alostIds\"\xd3\x01\n" +
 	"\x11ConsensusIdentity\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x123\n" +
-	"\x05known\x18\x03 \x01(\v2\x1d.snapws.v1.KnownConfigurationR\x05known\"\xc6\x01\n" +
+	"\x05known\x18\x03 \x01(\v2\x1d.snapws.v1.KnownConfigurationR\x05known\x12(\n" +
+	"\x10declared_time_ns\x18\x04 \x01(\x03R\x0edeclaredTimeNs\x12\x1f\n" +
+	"\bchecksum\x18\x0f \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
+	"\t_checksum\"\xc6\x01\n" +
 	"\bLogState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1120,6 +1142,7 @@ func file_consensus_proto_init() {
 		return
 	}
 	file_cluster_proto_init()
+	file_consensus_proto_msgTypes[3].OneofWrappers = []any{}
 	file_consensus_proto_msgTypes[10].OneofWrappers = []any{
 		(*ConsensusControl_Challenge)(nil),
 		(*ConsensusControl_Proof)(nil),

@@ -148,6 +148,7 @@ type Node struct {
 	status         atomic.Pointer[statusVersion]
 	known          atomic.Pointer[pb.KnownConfiguration]
 	downIDs        atomic.Pointer[[]uint64]
+	hasOwnerFile   atomic.Bool
 }
 
 // appliedVersion is the visible state's position. superseded is closed when the state advances.
@@ -178,7 +179,11 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	config.tableBytes = cmp.Or(config.tableBytes, 32<<20)
 	config.checkedRowCount = cmp.Or(config.checkedRowCount, 1<<15)
 	config.fs = cmp.Or(config.fs, vfs.Default)
-	known, err := loadKnownConfiguration(config)
+	known, isKnownStored, err := loadKnownConfiguration(config)
+	if err != nil {
+		return nil, err
+	}
+	hasOwnerFile, err := checkOwner(config.DataDirectory, config.NodeID, known.GetConfiguration().GetMembership())
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +194,7 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 		writes: newQueue[*replica.Write](), committed: newQueue[*raftpb.Entry](),
 		downloads: newQueue[*pb.Member](), flushes: newQueue[uint64](), downloadWarnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
+	n.hasOwnerFile.Store(hasOwnerFile)
 	n.unflushedBytes = n.drawCheckpointOffset()
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
@@ -207,8 +213,8 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	clusterID := known.GetConfiguration().GetMembership().GetClusterId()
-	if stored := applied.GetConfiguration().GetMembership(); stored != nil && stored.GetClusterId() != clusterID {
-		return nil, fmt.Errorf("it belongs to cluster %q, not %q", stored.GetClusterId(), clusterID)
+	if err := checkStateOwner(applied.GetConfiguration(), config.NodeID, clusterID); err != nil {
+		return nil, err
 	}
 	if report, err := n.store.ReadDivergence(); err != nil {
 		return nil, err
@@ -221,6 +227,14 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	if err := config.StateMachine.Reload(n.store.State()); err != nil {
 		return nil, err
+	}
+	if isKnownStored { // This repairs a damaged copy, and allocates a missing one before the disk fills up.
+		if err := writeKnown(config.IdentityDirectory, config.NodeID, known); err != nil {
+			slog.Warn("cannot rewrite the known membership", "error", err)
+		}
+	}
+	if known, err = n.applyOverride(ctx, known, applied); err != nil {
+		return nil, fmt.Errorf("apply the override: %w", err)
 	}
 	n.core, err = replica.New(replica.Options{
 		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -250,6 +264,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.downloads.consume(workerContext, n.runDownloads) })
 	group.Go(func() error { return n.sessions.expireIdle(workerContext) })
 	group.Go(func() error { return n.runStateChecks(workerContext) })
+	group.Go(func() error { return n.monitorOverride(workerContext) })
 	group.Go(func() error { n.space.MaintainReserve(workerContext); return nil })
 	<-workerContext.Done()
 	n.usersMutex.Lock()

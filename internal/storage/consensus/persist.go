@@ -32,7 +32,7 @@ func (n *Node) persistWrites(ctx context.Context, writes []*replica.Write) error
 	start := time.Now()
 	for _, write := range writes {
 		if write.Known != nil {
-			if err := writeIdentity(n.config.IdentityDirectory, identityFileName, n.config.NodeID, write.Known); err != nil {
+			if err := writeKnown(n.config.IdentityDirectory, n.config.NodeID, write.Known); err != nil {
 				return fmt.Errorf("save the membership: %w", err)
 			}
 			n.known.Store(write.Known)
