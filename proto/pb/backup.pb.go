@@ -278,6 +278,8 @@ type BackupRecord struct {
 	LostPacks []string `protobuf:"bytes,8,rep,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
 	// For some of lost_packs, the object that holds their intact frames as a smaller pack with the same ID. It is in objects.
 	SalvagedPacks map[string]*SalvagedPack `protobuf:"bytes,9,rep,name=salvaged_packs,json=salvagedPacks,proto3" json:"salvaged_packs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The BLAKE3 hash of the stored JSON with 64 zeros in place of this value. The first release wrote none.
+	Checksum      string `protobuf:"bytes,10,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +375,13 @@ func (x *BackupRecord) GetSalvagedPacks() map[string]*SalvagedPack {
 		return x.SalvagedPacks
 	}
 	return nil
+}
+
+func (x *BackupRecord) GetChecksum() string {
+	if x != nil {
+		return x.Checksum
+	}
+	return ""
 }
 
 type SalvagedPack struct {
@@ -506,7 +515,7 @@ const file_backup_proto_rawDesc = "" +
 	"\tStatePage\x12'\n" +
 	"\x04rows\x18\x01 \x03(\v2\x13.snapws.v1.StateRowR\x04rows\x12\x1f\n" +
 	"\vbackup_name\x18\x02 \x01(\tR\n" +
-	"backupName\"\x93\x04\n" +
+	"backupName\"\xaf\x04\n" +
 	"\fBackupRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -518,7 +527,9 @@ const file_backup_proto_rawDesc = "" +
 	"\x05pages\x18\a \x03(\v2\".snapws.v1.BackupRecord.PagesEntryR\x05pages\x12\x1d\n" +
 	"\n" +
 	"lost_packs\x18\b \x03(\tR\tlostPacks\x12Q\n" +
-	"\x0esalvaged_packs\x18\t \x03(\v2*.snapws.v1.BackupRecord.SalvagedPacksEntryR\rsalvagedPacks\x1aO\n" +
+	"\x0esalvaged_packs\x18\t \x03(\v2*.snapws.v1.BackupRecord.SalvagedPacksEntryR\rsalvagedPacks\x12\x1a\n" +
+	"\bchecksum\x18\n" +
+	" \x01(\tR\bchecksum\x1aO\n" +
 	"\n" +
 	"PagesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +

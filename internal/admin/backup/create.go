@@ -12,7 +12,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
@@ -92,7 +91,7 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 	defer release()
 	record, err := w.writeBackup(ctx, self.ClusterID)
 	if err == nil && keepCount > 0 {
-		err = w.deleteObjects(ctx, w.before.listObsolete(record, keepCount))
+		err = w.pruneBackups(ctx, record, keepCount)
 	}
 	if err = cmp.Or(context.Cause(ctx), err, w.hold.checkValid()); err != nil {
 		return Summary{}, err
@@ -149,22 +148,22 @@ func (w *writer) publishRecord(ctx context.Context, record *pb.BackupRecord, exp
 		return err
 	}
 	for name, expected := range expectedSizes {
-		if sizes[name] != expected {
-			return apierror.New(apierror.Unavailable, "object %s has %d bytes in the location, expected %d; run the backup again", name, sizes[name], expected)
+		if sizes[name] == expected {
+			continue
 		}
+		if len(sizes) == 0 {
+			return cmp.Or(w.checkExclusive(ctx), error(apierror.New(apierror.InvalidArgument, "the location lists none of the objects that were written to it")))
+		}
+		return apierror.New(apierror.Unavailable, "object %s has %d bytes in the location, expected %d; run the backup again", name, sizes[name], expected)
 	}
-	encoded, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(record)
+	encoded, err := encodeRecord(record)
 	if err = cmp.Or(err, context.Cause(ctx), w.hold.checkValid()); err != nil {
 		return err
 	}
 	if err := w.putObject(ctx, recordKind+"/"+w.name, encoded); err != nil && ctx.Err() == nil {
 		return err
 	}
-	names, err := listBackupNames(ctx, w.store)
-	if index := slices.IndexFunc(names, func(name string) bool { return name != w.name && !w.before.hasBackup(name) }); index >= 0 {
-		err = apierror.New(apierror.Busy, "backup %q was written to the location while this one ran; run the backup again", names[index])
-	}
-	if err = cmp.Or(context.Cause(ctx), err, w.hold.checkValid()); err != nil {
+	if err = w.checkExclusive(ctx); err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
 		defer cancel()
 		_ = w.store.Delete(ctx, recordKind+"/"+w.name) // If the record stays and its objects do not, Verify reports it and pruning does not count it.
@@ -172,16 +171,13 @@ func (w *writer) publishRecord(ctx context.Context, record *pb.BackupRecord, exp
 	return err
 }
 
-func (w *writer) deleteObjects(ctx context.Context, names []string) error {
-	for _, name := range names {
-		if err := cmp.Or(context.Cause(ctx), w.hold.checkValid()); err != nil {
-			return err
-		}
-		if err := w.store.Delete(ctx, name); err != nil {
-			return err
-		}
+// checkExclusive fails if another backup has appeared in the location since this one began, or the hold has ended.
+func (w *writer) checkExclusive(ctx context.Context) error {
+	names, err := listBackupNames(ctx, w.store)
+	if index := slices.IndexFunc(names, func(name string) bool { return name != w.name && !w.before.hasBackup(name) }); index >= 0 {
+		err = apierror.New(apierror.Busy, "backup %q was written to the location while this one ran; run the backup again", names[index])
 	}
-	return nil
+	return cmp.Or(context.Cause(ctx), err, w.hold.checkValid())
 }
 
 func (w *writer) putObject(ctx context.Context, name string, data []byte) error {
@@ -244,12 +240,12 @@ func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.Ba
 		return err
 	})
 	for _, source := range packs {
-		layout, err := pack.ParseLayout(source)
-		if readErr = cmp.Or(readErr, err); readErr != nil {
+		if readErr != nil {
 			break
 		}
+		layout, invalidErr := pack.ParseLayout(source)
 		name, size := getPackName(source), int64(layout.GetPackSize())
-		if !w.isStored(name, size) && redundancy.IsLostWithout(source, w.hold.isMemberLost) {
+		if invalidErr != nil || !w.isStored(name, size) && redundancy.IsLostWithout(source, w.hold.isMemberLost) {
 			record.LostPacks = append(record.LostPacks, name)
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
@@ -14,12 +15,15 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// unfinishedObjectPattern matches the temporary file that a killed backup leaves in a directory.
+var unfinishedObjectPattern = regexp.MustCompile(`^(` + pageKind + `/\.[0-9a-f]{64}|` + packKind + `/\.[0-9a-f]{32})[0-9]+$`)
+
 // An inventory is the content of a location at one time.
 type inventory struct {
 	// records are oldest first. damagedRecords has the causes of those that cannot be parsed, by backup name.
 	records        []*pb.BackupRecord
 	damagedRecords map[string]error
-	// sizes has the pages and packs.
+	// sizes has the pages and packs, also unfinished ones, which no record uses.
 	sizes map[string]int64
 }
 
@@ -42,7 +46,7 @@ func listObjects(ctx context.Context, store objectstore.Store) (map[string]int64
 		}
 		maps.Copy(sizes, listed)
 	}
-	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return !isBackupObject(name) })
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return !isBackupObject(name) && !unfinishedObjectPattern.MatchString(name) })
 	return sizes, nil
 }
 
@@ -109,23 +113,27 @@ func (i *inventory) hasObjects(record *pb.BackupRecord) bool {
 
 // listObsolete returns what to delete, in order, so that current and the newest keepCount - 1 complete backups remain.
 // If all of those lack lost packs, the newest backup from before the loss remains too.
+// So does each backup of another cluster, and everything if a record is damaged and fewer than keepCount backups are complete.
 func (i *inventory) listObsolete(current *pb.BackupRecord, keepCount int) (objects []string) {
 	for name := range i.damagedRecords {
 		objects = append(objects, recordKind+"/"+name)
 	}
 	unused, hasLossFreeBackup := maps.Clone(i.sizes), false
 	for _, record := range slices.Backward(append(slices.Clone(i.records), current)) {
-		isLossFree := len(record.GetLostPacks()) == 0
-		if keepCount <= 0 && (hasLossFreeBackup || !isLossFree) {
+		isLossFree, isOwn := len(record.GetLostPacks()) == 0, record.GetClusterId() == current.GetClusterId()
+		if isOwn && keepCount <= 0 && (hasLossFreeBackup || !isLossFree) {
 			objects = append(objects, recordKind+"/"+record.GetName())
 			continue
 		}
-		if record == current || i.hasObjects(record) {
+		if record == current || isOwn && i.hasObjects(record) {
 			keepCount, hasLossFreeBackup = keepCount-1, hasLossFreeBackup || isLossFree
 		}
 		for _, object := range record.GetObjects() {
 			delete(unused, object)
 		}
+	}
+	if len(i.damagedRecords) > 0 && keepCount > 0 {
+		return nil
 	}
 	return append(objects, slices.Sorted(maps.Keys(unused))...)
 }

@@ -15,12 +15,13 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -39,8 +40,9 @@ import (
 )
 
 const (
-	formatVersion  = 1
-	nameTimeLayout = "20060102T150405.000Z"
+	formatVersion    = 1
+	nameTimeLayout   = "20060102T150405.000Z"
+	nameSuffixLength = 4
 )
 
 // The kinds of object.
@@ -72,22 +74,23 @@ var (
 
 // isBackupObject reports whether name has the form of a page's or a pack's. Pruning deletes no other object.
 func isBackupObject(name string) bool {
-	value, err := hex.DecodeString(path.Base(name))
-	return err == nil && (isPage(name) && len(value) == chunk.HashSize || !isPage(name) && len(value) == id.Size)
+	kind, text, _ := strings.Cut(name, "/")
+	value, err := hex.DecodeString(text)
+	return err == nil && (kind == pageKind && len(value) == chunk.HashSize || kind == packKind && len(value) == id.Size)
 }
 
 func getPageName(encoded []byte) string  { return pageKind + "/" + chunk.ComputeHash(encoded).String() }
 func getPackName(record *pb.Pack) string { return fmt.Sprintf("%s/%x", packKind, record.GetId()) }
 
 func newBackupName() string {
-	return time.Now().UTC().Format(nameTimeLayout) + "-" + strings.ToLower(rand.Text()[:4])
+	return time.Now().UTC().Format(nameTimeLayout) + "-" + strings.ToLower(rand.Text()[:nameSuffixLength])
 }
 
 // isBackupName reports whether name has the form that newBackupName gives. Other objects are neither read nor deleted.
 func isBackupName(name string) bool {
-	timestamp, _, _ := strings.Cut(name, "-")
+	timestamp, suffix, _ := strings.Cut(name, "-")
 	_, err := time.Parse(nameTimeLayout, timestamp)
-	return err == nil
+	return err == nil && len(suffix) == nameSuffixLength && strings.Trim(suffix, "abcdefghijklmnopqrstuvwxyz234567") == ""
 }
 
 func readRecord(ctx context.Context, store objectstore.Store, name string) (*pb.BackupRecord, error) {
@@ -112,7 +115,42 @@ func parseRecord(name string, data []byte) (*pb.BackupRecord, error) {
 	if version := record.GetFormatVersion(); version != formatVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "backup %q has format version %d, and this build of snapws reads version %d", name, version, formatVersion)
 	}
+	if err := checkRecord(record, data); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: %w", name, errDamagedRecord, err)
+	}
 	return record, nil
+}
+
+var zeroChecksum = chunk.Hash{}.String()
+
+func encodeRecord(record *pb.BackupRecord) ([]byte, error) {
+	record.Checksum = zeroChecksum
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(record)
+	record.Checksum = chunk.ComputeHash(data).String()
+	return bytes.Replace(data, []byte(zeroChecksum), []byte(record.Checksum), 1), err
+}
+
+// checkRecord compares data with its checksum. A record without one must have only known keys and well-formed object names.
+func checkRecord(record *pb.BackupRecord, data []byte) error {
+	if checksum := record.GetChecksum(); checksum != "" {
+		if chunk.ComputeHash(bytes.Replace(data, []byte(checksum), []byte(zeroChecksum), 1)).String() != checksum {
+			return errors.New("it does not match its checksum")
+		}
+		return nil
+	}
+	if index := slices.IndexFunc(record.GetObjects(), func(object string) bool { return !isBackupObject(object) }); index >= 0 {
+		return fmt.Errorf("%q is not the name of a page or a pack", record.GetObjects()[index])
+	}
+	return protojson.Unmarshal(data, &pb.BackupRecord{})
+}
+
+// checkLogIndex fails unless stateIndex, which the pages of record hold, is that of record.
+func checkLogIndex(record *pb.BackupRecord, stateIndex uint64) error {
+	if stateIndex == record.GetLogIndex() && slices.ContainsFunc(record.GetObjects(), isPage) {
+		return nil
+	}
+	return apierror.New(apierror.InvalidArgument, "backup %q: %w: it has log index %d, and its state pages have %d",
+		record.GetName(), errDamagedRecord, record.GetLogIndex(), stateIndex)
 }
 
 func readPage(ctx context.Context, store objectstore.Store, name string) (*pb.StatePage, error) {

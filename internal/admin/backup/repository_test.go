@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -70,4 +72,50 @@ func FuzzRestoreRow(f *testing.F) {
 			require.True(t, proto.Equal(expected, actual))
 		}
 	})
+}
+
+func TestPruneKeepsWhatItCannotAttribute(t *testing.T) {
+	before := &inventory{sizes: map[string]int64{"packs/a": 1, "packs/b": 1}, records: []*pb.BackupRecord{
+		{Name: "foreign", ClusterId: "other", Objects: []string{"packs/a"}}, {Name: "own", Objects: []string{"packs/b"}},
+	}}
+	require.Equal(t, []string{"backups/own", "packs/b"}, before.listObsolete(&pb.BackupRecord{}, 1))
+	before.damagedRecords, before.sizes["packs/c"] = map[string]error{"damaged": errDamagedRecord}, 1
+	require.Empty(t, before.listObsolete(&pb.BackupRecord{}, 3))
+	require.Equal(t, []string{"backups/damaged", "packs/c"}, before.listObsolete(&pb.BackupRecord{}, 2))
+}
+
+func TestFileBesideARecordIsNoBackup(t *testing.T) {
+	name := newBackupName()
+	require.True(t, isBackupName(name))
+	for _, suffix := range []string{".bak", ".sha256", "~", "2"} {
+		require.False(t, isBackupName(name+suffix), suffix)
+	}
+}
+
+func TestEveryFlippedBitOfARecordIsRefused(t *testing.T) {
+	data, err := encodeRecord(&pb.BackupRecord{FormatVersion: formatVersion, Name: newBackupName(), LogIndex: 7, Objects: []string{getPageName(nil)}})
+	require.NoError(t, err)
+	_, err = parseRecord("name", data)
+	require.NoError(t, err)
+	for bit := range 8 * len(data) {
+		data[bit/8] ^= 1 << (bit % 8)
+		_, err := parseRecord("name", data)
+		require.Error(t, err, "%s", data)
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestPruneDeletesTheTemporaryFileOfAKilledBackup(t *testing.T) {
+	location := t.TempDir()
+	store, err := objectstore.Open(location)
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), "packs/.keep", nil))
+	directory := filepath.Join(location, packKind)
+	unfinished, err := renameio.NewPendingFile(filepath.Join(directory, strings.Repeat("a", 32)), renameio.WithTempDir(directory))
+	require.NoError(t, err)
+	require.NoError(t, unfinished.File.Close())
+	before := &inventory{}
+	before.sizes, err = listObjects(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, []string{"packs/" + filepath.Base(unfinished.Name())}, before.listObsolete(&pb.BackupRecord{}, 1))
 }

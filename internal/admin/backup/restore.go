@@ -51,14 +51,20 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 			})
 			return placed, ctx.Err()
 		}
+		var stateIndex uint64
 		loadErr := visitRows(ctx, store, record, func(row *pb.StateRow) error {
+			_, rowIndex, err := state.InspectRow(row.GetKey(), row.GetValue())
+			if err != nil {
+				return err
+			}
+			stateIndex = max(stateIndex, rowIndex)
 			value, err := state.AdoptRow(row.GetKey(), row.GetValue(), placePack)
 			if err != nil {
 				return err
 			}
 			return write(row.GetKey(), value)
 		})
-		return cmp.Or(transfers.Wait(), loadErr)
+		return cmp.Or(transfers.Wait(), loadErr, checkLogIndex(record, stateIndex))
 	})
 }
 

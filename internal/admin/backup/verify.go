@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
@@ -29,11 +30,16 @@ type Report struct {
 
 type verifier struct {
 	store objectstore.Store
-	// pagePacks has the packs that each page lists.
-	pagePacks map[string][]pack.Layout
-	mutex     sync.Mutex
+	// pagePacks has the packs that each page lists, and pageIndexes the log index that it holds.
+	pageIndexes map[string]uint64
+	pagePacks   map[string][]*pb.Pack
+	mutex       sync.Mutex
 	// verdicts has nil or the damage of each object that was read. Backups share objects.
 	verdicts map[string]error
+}
+
+func newVerifier(store objectstore.Store) *verifier {
+	return &verifier{store: store, pageIndexes: map[string]uint64{}, pagePacks: map[string][]*pb.Pack{}, verdicts: map[string]error{}}
 }
 
 // Verify reads each object that a restore of any backup in store would read. An error means that the check did not finish.
@@ -50,7 +56,7 @@ func Verify(ctx context.Context, store objectstore.Store) (Report, error) {
 		report.Problems = append(report.Problems, content.damagedRecords[name].Error())
 	}
 	progress.From(ctx).Begin("verifying", 0)
-	v := &verifier{store: store, pagePacks: map[string][]pack.Layout{}, verdicts: map[string]error{}}
+	v := newVerifier(store)
 	for _, record := range content.records {
 		problems, err := v.verifyBackup(ctx, record)
 		if err != nil {
@@ -72,10 +78,11 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 	if err := v.checkObjects(ctx, objects, v.checkPage); err != nil {
 		return nil, err
 	}
-	layouts := map[string]pack.Layout{}
+	layouts, stateIndex := map[string]pack.Layout{}, uint64(0)
 	for _, page := range objects {
-		for _, layout := range v.pagePacks[page] {
-			source := layout.ToProto(nil)
+		stateIndex = max(stateIndex, v.pageIndexes[page])
+		for _, listed := range v.pagePacks[page] {
+			source := proto.CloneOf(listed)
 			if object, isStored := locatePack(record, source); isStored {
 				if layouts[object], err = pack.ParseLayout(source); err != nil {
 					return nil, err
@@ -95,6 +102,9 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 		if damage := v.verdicts[object]; damage != nil {
 			problems = append(problems, fmt.Sprintf("backup %q: %v", record.GetName(), damage))
 		}
+	}
+	if err := checkLogIndex(record, stateIndex); err != nil && len(problems) == 0 {
+		problems = append(problems, err.Error())
 	}
 	return problems, nil
 }
@@ -126,13 +136,12 @@ func (v *verifier) checkPage(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	layouts := []pack.Layout{}
+	var records []*pb.Pack
+	var stateIndex uint64
 	for _, row := range page.GetRows() {
-		record, _, err := state.InspectRow(row.GetKey(), row.GetValue())
-		if err == nil && record != nil {
-			var layout pack.Layout
-			layout, err = pack.ParseLayout(record)
-			layouts = append(layouts, layout)
+		record, rowIndex, err := state.InspectRow(row.GetKey(), row.GetValue())
+		if stateIndex = max(stateIndex, rowIndex); err == nil && record != nil {
+			record.Shards, records = nil, append(records, record)
 		}
 		if err != nil {
 			return fmt.Errorf("object %s: %w", name, err)
@@ -140,6 +149,6 @@ func (v *verifier) checkPage(ctx context.Context, name string) error {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.pagePacks[name] = layouts
+	v.pagePacks[name], v.pageIndexes[name] = records, stateIndex
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -76,7 +75,7 @@ func (d *directory) List(_ context.Context, kind string) (map[string]int64, erro
 	}
 	sizes := map[string]int64{}
 	for _, entry := range entries {
-		if entry.IsDir() || strings.HasPrefix(entry.Name(), ".") { // A leading dot marks an unfinished Put.
+		if entry.IsDir() {
 			continue
 		}
 		name := kind + "/" + entry.Name()

@@ -16,7 +16,7 @@ type Store interface {
 	Put(ctx context.Context, name string, data []byte) error
 	// Get fails with not_found for a missing object.
 	Get(ctx context.Context, name string) ([]byte, error)
-	// List returns the sizes of the objects of one kind, by name.
+	// List returns the sizes of the objects of one kind, by name. An unfinished Put of "kind/name" may appear as "kind/.name" and digits.
 	List(ctx context.Context, kind string) (map[string]int64, error)
 	// Delete succeeds for a missing object.
 	Delete(ctx context.Context, name string) error

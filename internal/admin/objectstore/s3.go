@@ -38,6 +38,9 @@ var (
 	transferCodes   = []string{"RequestTimeout", "IncompleteBody", "BadDigest"}
 )
 
+// transientStatuses are the statuses below 500 that a repeated request may not get.
+var transientStatuses = []int{http.StatusTemporaryRedirect, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
+
 type bucket struct {
 	client       *s3.Client
 	name, prefix string
@@ -142,7 +145,8 @@ func (b *bucket) convertError(name string, err error) error {
 		return apierror.New(apierror.PermissionDenied, "%w", described)
 	case status == http.StatusInsufficientStorage:
 		return apierror.New(apierror.NoSpace, "%w", described)
-	case status == http.StatusMovedPermanently, status == http.StatusNotImplemented, status == http.StatusBadRequest && !slices.Contains(transferCodes, code):
+	case slices.Contains(transferCodes, code), slices.Contains(transientStatuses, status):
+	case status >= http.StatusMultipleChoices && status < http.StatusInternalServerError, status == http.StatusNotImplemented:
 		return apierror.New(apierror.InvalidArgument, "%w", described)
 	}
 	return apierror.New(apierror.Unavailable, "%w", described)

@@ -46,6 +46,8 @@ func TestOnlyTransientFailuresAreRetryable(t *testing.T) {
 		"AuthorizationHeaderMalformed": {http.StatusBadRequest, apierror.InvalidArgument},
 		"PermanentRedirect":            {http.StatusMovedPermanently, apierror.InvalidArgument},
 		"XMinioStorageFull":            {http.StatusInsufficientStorage, apierror.NoSpace},
+		"EntityTooLarge":               {http.StatusRequestEntityTooLarge, apierror.InvalidArgument},
+		"MethodNotAllowed":             {http.StatusMethodNotAllowed, apierror.InvalidArgument},
 		"BadDigest":                    {http.StatusBadRequest, apierror.Unavailable},
 		"OperationAborted":             {http.StatusConflict, apierror.Unavailable},
 	} {
