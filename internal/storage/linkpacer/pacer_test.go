@@ -20,6 +20,8 @@ import (
 // simulatedLink is a FIFO queue without a bound, in virtual time.
 type simulatedLink struct {
 	bytesPerSecond float64
+	// addedDelay follows the queue. The kernel's lowest round trip is from before it.
+	addedDelay time.Duration
 
 	mutex     sync.Mutex
 	drainTime time.Time
@@ -33,7 +35,7 @@ func (l *simulatedLink) enqueue(byteCount int) time.Time {
 	defer l.mutex.Unlock()
 	delay := max(time.Until(l.drainTime), 0) + time.Duration(float64(byteCount)/l.bytesPerSecond*float64(time.Second))
 	l.drainTime, l.sentBytes, l.maxDelay = time.Now().Add(delay), l.sentBytes+byteCount, max(l.maxDelay, delay)
-	return l.drainTime
+	return l.drainTime.Add(l.addedDelay)
 }
 
 // sendHeartbeats feeds a monitored stream until ctx ends. A dead peer acknowledges nothing.
@@ -45,6 +47,7 @@ func (l *simulatedLink) sendHeartbeats(ctx context.Context, pacer *Pacer, isDead
 		mutex.Lock()
 		defer mutex.Unlock()
 		info := &unix.TCPInfo{Bytes_sent: uint64(len(arrivalTimes)), Last_data_sent: uint32(time.Since(sendTime).Milliseconds())}
+		info.Rtt = uint32(l.addedDelay.Microseconds())
 		for _, arrivalTime := range arrivalTimes {
 			if isDead || time.Now().Before(arrivalTime) {
 				info.Unacked++
@@ -86,6 +89,26 @@ func TestSaturatedLinkKeepsAShortQueue(t *testing.T) {
 				t.Logf("longest queue %s, utilization %.2f", link.maxDelay, utilization)
 				require.Less(t, link.maxDelay, 300*time.Millisecond, "the election timeout is 400 ms")
 				require.Greater(t, utilization, 0.8)
+			})
+		})
+	}
+}
+
+func TestDelayThatAPauseDoesNotShortenStopsNoTransfer(t *testing.T) {
+	for name, isDead := range map[string]bool{"longer route": false, "dead leader": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+				defer cancel()
+				pacer, link := New(), &simulatedLink{bytesPerSecond: 625e6, addedDelay: 100 * time.Millisecond}
+				var group sync.WaitGroup
+				group.Go(func() { assert.NoError(t, pacer.Run(ctx)) })
+				group.Go(func() { link.sendHeartbeats(ctx, pacer, isDead) })
+				body := transfer{ctx: ctx, pacer: pacer, direction: &pacer.egress}
+				for body.byteCount < 64<<20 && assert.NoError(t, body.waitForPiece(pieceBytes)) {
+					link.enqueue(pieceBytes)
+				}
+				group.Wait()
 			})
 		})
 	}
