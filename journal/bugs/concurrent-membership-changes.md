@@ -1,8 +1,8 @@
-# Concurrent membership changes deadlock
+# Concurrent membership changes deadlocked
 
-- **Status:** open.
-- **Found by:** an independent tester (a model), at 1e12859.
-- **Symptom:** Several `cluster add` and `cluster remove` commands are accepted at once, and can leave two voters and joiners that the zone rule never promotes. Two followers that cannot reach each other re-encode the same packs without end.
-- **Cause:** `AddMember` and `RemoveMember` do not look for a pending change. Each node decides by its own probes which members are down.
-- **Suggested fix:** Refuse a change as `busy` while another is pending, unless a dead node needs it. Count a member as down only if a majority cannot reach it.
-- **Test:** `TestSecondMembershipChangeIsAccepted` in `test/knownbugs`, as an expected failure.
+- **Found by:** an independent tester (a model), in the first release.
+- **Symptom:** After two joins and a removal, the removal finished first, and the zone rule refused both promotions for ever.
+- **Cause:** Nothing looked for a pending change, and changes finished in the order of the members.
+- **Fix:** A second change is `busy`, unless it removes a dead node, or adds one while a full disk or a dead node holds up the first. Promotions come before removals.
+- **Cost:** Scripts that start several changes at once must repeat them.
+- **Tests:** `TestSecondChangeIsBusyUnlessItRemovesADeadMember`, `TestSecondMembershipChangeIsRefused`.

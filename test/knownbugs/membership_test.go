@@ -1,7 +1,6 @@
 package knownbugs
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,11 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestSecondMembershipChangeIsAccepted(t *testing.T) {
+func TestSecondMembershipChangeIsRefused(t *testing.T) {
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 5})
 	f.createWorkspace("ws", map[string]string{"file": generateContent(0, 400_000)})
 	var shardPaths []string
@@ -39,10 +37,5 @@ func TestSecondMembershipChangeIsAccepted(t *testing.T) {
 		return isLeaving
 	}
 	require.True(t, startRemoval(f.Storage[4]))
-	expectedfailure.Run(t, "concurrent-membership-changes", `^two healthy nodes are leaving`, func() error {
-		if startRemoval(f.Storage[3]) {
-			return errors.New("two healthy nodes are leaving at once")
-		}
-		return nil
-	})
+	require.False(t, startRemoval(f.Storage[3]), "two healthy nodes are leaving at once")
 }

@@ -7,6 +7,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,9 +82,8 @@ func (c *Controller) Run(ctx context.Context) error {
 		case <-time.After(delay):
 		}
 		startTime := time.Now()
-		isPending := slices.ContainsFunc(c.group.GetMembership().GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != voter })
 		blockReason := "the next check of the catalog"
-		if isPending && c.group.CheckLeader() == nil {
+		if findPendingMember(c.group.GetMembership()) != nil && c.group.CheckLeader() == nil {
 			if err := c.completeChanges(ctx); err != nil {
 				blockReason = err.Error()
 			}
@@ -107,7 +107,9 @@ func (c *Controller) completeChanges(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	var errs []error
-	for _, member := range membership.GetMembers() {
+	// Promotions come first: the zone rule accepted each removal for a membership that includes the joining members.
+	members := slices.SortedStableFunc(slices.Values(membership.GetMembers()), func(a, b *pb.Member) int { return cmp.Compare(a.GetStatus(), b.GetStatus()) })
+	for _, member := range members {
 		switch member.GetStatus() {
 		case joining:
 			err = c.group.PromoteMember(ctx, member.GetId())
@@ -166,6 +168,42 @@ func (c *Controller) checkBackfilled(ctx context.Context, membership *pb.Members
 	return err
 }
 
+// findPendingMember returns a member that is joining or leaving, or nil.
+func findPendingMember(membership *pb.Membership) *pb.Member {
+	if index := slices.IndexFunc(membership.GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != voter }); index >= 0 {
+		return membership.GetMembers()[index]
+	}
+	return nil
+}
+
+func newPendingError(member *pb.Member) error {
+	return apierror.New(apierror.Busy, "the change of member %q is in progress; repeat this one when 'cluster status' shows only voters", member.GetName())
+}
+
+// checkJoinIsNext refuses a join during another change, unless that may need the new member:
+// any change while a disk is full, a removal while a staying member is down, or a join whose node is down.
+func (c *Controller) checkJoinIsNext(ctx context.Context, membership *pb.Membership) error {
+	pending := findPendingMember(membership)
+	if pending == nil {
+		return nil
+	}
+	running := c.packs.ListRunningMembers(ctx)
+	if len(c.packs.ListWritableMembers(ctx)) < len(running) {
+		return nil
+	}
+	isAnyDown := false
+	for _, member := range membership.GetMembers() {
+		if member.GetStatus() == joining && c.group.CheckRunning(ctx, member) == nil {
+			return newPendingError(member)
+		}
+		isAnyDown = isAnyDown || member.GetStatus() != leaving && redundancy.FindMember(&pb.Membership{Members: running}, member.GetId()) == nil
+	}
+	if isAnyDown {
+		return nil
+	}
+	return newPendingError(pending)
+}
+
 // checkRunning refuses a join unless f + 1 members of target are running. They may be full: a join is the way to more space.
 func (c *Controller) checkRunning(ctx context.Context, target *pb.Membership) error {
 	if runningCount, requiredCount := len(c.packs.ListRunningMembers(ctx)), redundancy.CountToleratedFailures(target)+1; runningCount < requiredCount {
@@ -208,6 +246,9 @@ func (c *Controller) AddMember(ctx context.Context, request *pb.AddMemberRequest
 	case existing == nil:
 		err = c.group.CheckRunning(ctx, added)
 		if err == nil {
+			err = c.checkJoinIsNext(ctx, membership)
+		}
+		if err == nil {
 			err = c.checkRunning(ctx, &pb.Membership{Members: append(slices.Clone(membership.GetMembers()), added)})
 		}
 		if err == nil {
@@ -241,7 +282,9 @@ func (c *Controller) RemoveMember(ctx context.Context, request *pb.RemoveMemberR
 		switch member := target.Members[index]; member.GetStatus() {
 		case voter:
 			member.Status = leaving
-			if err = c.checkWritable(ctx, target, member.GetId()); err == nil {
+			if pending := findPendingMember(membership); pending != nil && c.group.CheckRunning(ctx, member) == nil {
+				err = newPendingError(pending)
+			} else if err = c.checkWritable(ctx, target, member.GetId()); err == nil {
 				err = c.group.MarkLeaving(ctx, member.GetId())
 			}
 		case joining:

@@ -1,0 +1,54 @@
+package membership_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/storage/membership"
+	"github.com/quillfern/snapws/internal/storage/packstore"
+	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// The controller does not run, so the first change stays pending.
+func TestSecondChangeIsBusyUnlessItRemovesADeadMember(t *testing.T) {
+	for _, status := range []pb.MemberStatus{pb.MemberStatus_MEMBER_STATUS_JOINING, pb.MemberStatus_MEMBER_STATUS_LEAVING} {
+		group := &checkedGroup{Cluster: packtest.Start(t, 4, packstore.Config{}), t: t}
+		controller := membership.New(group, group.Nodes[0].Store)
+		group.AddNode(status)
+		before := group.GetMembership()
+		_, member := group.StartNode()
+		_, err := controller.AddMember(t.Context(), &pb.AddMemberRequest{Member: member})
+		require.True(t, apierror.HasCode(err, apierror.Busy), err)
+		removal := &pb.RemoveMemberRequest{Name: group.Nodes[1].GetMember().GetName()}
+		_, err = controller.RemoveMember(t.Context(), removal)
+		require.True(t, apierror.HasCode(err, apierror.Busy), err)
+		require.Same(t, before, group.GetMembership())
+
+		group.deadID = group.Nodes[1].ID
+		group.Nodes[1].Intercept(packtest.Drop)
+		_, err = controller.RemoveMember(t.Context(), removal)
+		require.NoError(t, err)
+	}
+}
+
+// The catalog lists the replicas on the two emptied disks, so the removal needs no backfill.
+func TestRemovalWaitsForEmptiedMembersToRebuild(t *testing.T) {
+	group := &checkedGroup{Cluster: packtest.Start(t, 5, packstore.Config{KeepReplicas: true}), t: t}
+	workspace := group.CreateWorkspace(packtest.GenerateContent(1, 1000))
+	holders := group.ListHolders(group.ListPacks()[0])
+	for _, node := range group.Nodes[1:] {
+		if len(node.Disk.ListFiles()) == 0 && len(group.GetMembership().GetMembers()) == 5 {
+			require.NoError(t, group.RemoveMember(t.Context(), node.ID))
+		}
+	}
+	if holders[0] == group.Nodes[0] { // That node runs the controller.
+		holders[0], holders[1] = holders[1], holders[0]
+	}
+	holders[1].Boot(packtest.NewDisk())
+	holders[2].Boot(packtest.NewDisk())
+	group.removeNode(holders[0], false)
+	require.NoError(t, workspace.Read(t.Context(), group.Client))
+}
