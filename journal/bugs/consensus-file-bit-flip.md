@@ -5,4 +5,4 @@
 - **Cause:** The file had no checksum, and peers adopt a configuration with a higher position.
 - **Fix:** The file has a checksum and a copy. If both are damaged, the node takes the membership from its state and its peers.
 - **Cost:** Two more fsyncs for each membership change and start.
-- **Tests:** `TestFlippedBitInTheIdentityFileChangesNothing`.
+- **Tests:** `TestFlippedBitInTheIdentityFileChangesNothing`, `TestFlippedBitInTheConsensusFileIsDetected`.
