@@ -83,7 +83,9 @@ func TestBackupsOfTwoClustersDoNotShareALocation(t *testing.T) {
 
 func TestDamagedRecordOfTheFirstReleaseDoesNotRestore(t *testing.T) {
 	t.Parallel()
-	for intact, damaged := range map[string]string{`"state/`: `"stbte/`, `"objects"`: `"objectr"`, `"log_index"`: `"log_indey"`, `"log_index": "`: `"log_index": "1`} {
+	for intact, damaged := range map[string]string{
+		`"state/`: `"stbte/`, `"objects"`: `"objectr"`, `"log_index"`: `"log_indey"`, `"log_index": "`: `"log_index": "1`,
+	} {
 		location := t.TempDir()
 		require.NoError(t, os.CopyFS(location, os.DirFS("testdata/version1")))
 		path := findFile(t, filepath.Join(location, "backups", "*"))

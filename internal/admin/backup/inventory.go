@@ -46,7 +46,9 @@ func listObjects(ctx context.Context, store objectstore.Store) (map[string]int64
 		}
 		maps.Copy(sizes, listed)
 	}
-	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return !isBackupObject(name) && !unfinishedObjectPattern.MatchString(name) })
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool {
+		return !isBackupObject(name) && !unfinishedObjectPattern.MatchString(name)
+	})
 	return sizes, nil
 }
 
