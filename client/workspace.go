@@ -252,14 +252,25 @@ func (c *Client) GetRules(ctx context.Context, workspace string) (PathRules, err
 	return convertRules(rules), err
 }
 
-// SetRules replaces the workspace's path rules, and returns them.
+// SetRules replaces all of the workspace's path rules, and returns them. After GetRules it can undo a concurrent change: use UpdateRules.
 func (c *Client) SetRules(ctx context.Context, workspace string, rules PathRules) (PathRules, error) {
+	stored, err := mutate(ctx, c, c.service.Configure, &pb.ConfigureRequest{Workspace: workspace, Rules: encodeRules(rules)})
+	return convertRules(stored), err
+}
+
+// UpdateRules replaces the kinds of rule that are not nil in rules, in one step, and returns all of them. An empty slice clears its kind.
+func (c *Client) UpdateRules(ctx context.Context, workspace string, rules PathRules) (PathRules, error) {
+	kept := &pb.RuleKinds{Atomic: rules.Atomic == nil, Regenerable: rules.Regenerable == nil, Exclude: rules.Exclude == nil, Merge: rules.Merge == nil}
+	stored, err := mutate(ctx, c, c.service.UpdateRules, &pb.UpdateRulesRequest{Workspace: workspace, Rules: encodeRules(rules), KeptKinds: kept})
+	return convertRules(stored), err
+}
+
+func encodeRules(rules PathRules) *pb.PathRules {
 	message := &pb.PathRules{Atomic: rules.Atomic, Regenerable: rules.Regenerable, Exclude: rules.Exclude}
 	for _, rule := range rules.Merge {
 		message.Merge = append(message.Merge, &pb.MergeRule{Glob: rule.Glob, Mode: rule.Mode})
 	}
-	stored, err := mutate(ctx, c, c.service.Configure, &pb.ConfigureRequest{Workspace: workspace, Rules: message})
-	return convertRules(stored), err
+	return message
 }
 
 // Export writes a generation (0 for the newest) to output as a tar stream. After an error the stream is incomplete.

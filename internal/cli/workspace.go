@@ -158,17 +158,15 @@ snapws config notes --max-bytes 2GB`,
 			if err != nil {
 				return err
 			}
-			rules, err := executor.GetRules(ctx, arguments[0])
-			if mergeFlags == nil {
-				mergeRules = rules.Merge
-			}
-			if err == nil && (changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil || mergeFlags != nil) {
-				rules, err = executor.SetRules(ctx, arguments[0], client.PathRules{
-					Atomic:      replaceGlobs(rules.Atomic, changes.Atomic),
-					Regenerable: replaceGlobs(rules.Regenerable, changes.Regenerable),
-					Exclude:     replaceGlobs(rules.Exclude, changes.Exclude),
-					Merge:       mergeRules,
+			var rules client.PathRules
+			changesRules := changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil || mergeFlags != nil
+			if changesRules {
+				rules, err = executor.UpdateRules(ctx, arguments[0], client.PathRules{
+					Atomic: removeEmptyGlobs(changes.Atomic), Regenerable: removeEmptyGlobs(changes.Regenerable),
+					Exclude: removeEmptyGlobs(changes.Exclude), Merge: mergeRules,
 				})
+			} else {
+				rules, err = executor.GetRules(ctx, arguments[0])
 			}
 			if err == nil && maxBytes != nil {
 				rules, err = executor.SetMaxBytes(ctx, arguments[0], *maxBytes)
@@ -177,7 +175,7 @@ snapws config notes --max-bytes 2GB`,
 				return err
 			}
 			printRules := a.printResult
-			if changes.Atomic != nil || changes.Regenerable != nil || changes.Exclude != nil || mergeFlags != nil || maxBytes != nil {
+			if changesRules || maxBytes != nil {
 				printRules = a.printApplied
 			}
 			return printRules(rules, func(out *textWriter) {
@@ -203,8 +201,11 @@ snapws config notes --max-bytes 2GB`,
 	return command
 }
 
-// parseMergeRules splits each value at its last equals sign, since a glob may contain one. It skips empty values.
+// parseMergeRules splits each value at its last equals sign, since a glob may contain one. It skips empty values, and returns nil only for nil.
 func parseMergeRules(values []string) (rules []client.MergeRule, err error) {
+	if values != nil {
+		rules = []client.MergeRule{}
+	}
 	for _, value := range values {
 		if index := strings.LastIndexByte(value, '='); index >= 0 {
 			rules = append(rules, client.MergeRule{Glob: value[:index], Mode: value[index+1:]})
@@ -215,11 +216,8 @@ func parseMergeRules(values []string) (rules []client.MergeRule, err error) {
 	return rules, nil
 }
 
-func replaceGlobs(current, replacement []string) []string {
-	if replacement == nil {
-		return current
-	}
-	return slices.DeleteFunc(replacement, func(glob string) bool { return glob == "" })
+func removeEmptyGlobs(globs []string) []string {
+	return slices.DeleteFunc(globs, func(glob string) bool { return glob == "" })
 }
 
 func (a *app) newPrefetchCommand() *cobra.Command {

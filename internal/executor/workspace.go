@@ -106,7 +106,7 @@ func (s *service) Delete(ctx context.Context, request *pb.WorkspaceRequest) (*pb
 func (s *service) Configure(ctx context.Context, request *pb.ConfigureRequest) (_ *pb.PathRules, err error) {
 	var workspace *pb.WorkspaceInfo
 	if request.GetRules() != nil {
-		workspace, err = s.setRules(ctx, request.GetWorkspace(), request.GetRules())
+		workspace, err = s.setRules(ctx, request.GetWorkspace(), request.GetRules(), nil)
 	}
 	if err == nil && request.MaxBytes != nil {
 		workspace, err = s.setMaxBytes(ctx, request.GetWorkspace(), request.GetMaxBytes())
@@ -114,12 +114,25 @@ func (s *service) Configure(ctx context.Context, request *pb.ConfigureRequest) (
 	if err == nil && workspace == nil {
 		workspace, err = s.getWorkspace(ctx, request.GetWorkspace())
 	}
-	rules := cmp.Or(workspace.GetRules(), &pb.PathRules{})
-	rules.MaxBytes = workspace.GetMaxBytes()
-	return rules, err
+	return describeRules(workspace), err
 }
 
-func (s *service) setRules(ctx context.Context, workspace string, rules *pb.PathRules) (*pb.WorkspaceInfo, error) {
+func (s *service) UpdateRules(ctx context.Context, request *pb.UpdateRulesRequest) (*pb.PathRules, error) {
+	// Version 1 would clear the kept kinds.
+	if err := s.storage.RequireVersion(ctx, format.StateVersion2, "a change of some kinds of path rule"); err != nil {
+		return nil, err
+	}
+	workspace, err := s.setRules(ctx, request.GetWorkspace(), cmp.Or(request.GetRules(), &pb.PathRules{}), request.GetKeptKinds())
+	return describeRules(workspace), err
+}
+
+func describeRules(workspace *pb.WorkspaceInfo) *pb.PathRules {
+	rules := cmp.Or(workspace.GetRules(), &pb.PathRules{})
+	rules.MaxBytes = workspace.GetMaxBytes()
+	return rules
+}
+
+func (s *service) setRules(ctx context.Context, workspace string, rules *pb.PathRules, keptKinds *pb.RuleKinds) (*pb.WorkspaceInfo, error) {
 	if _, err := pathrules.New(rules); err != nil {
 		return nil, err
 	}
@@ -129,7 +142,8 @@ func (s *service) setRules(ctx context.Context, workspace string, rules *pb.Path
 		}
 	}
 	rules.MaxBytes = 0
-	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetRules{SetRules: &pb.SetRules{Workspace: workspace, Rules: rules}}})
+	update := &pb.SetRules{Workspace: workspace, Rules: rules, KeptKinds: keptKinds}
+	result, err := s.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_SetRules{SetRules: update}})
 	return result.GetWorkspace(), err
 }
 

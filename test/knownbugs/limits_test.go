@@ -1,10 +1,8 @@
 package knownbugs
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,18 +22,5 @@ func TestExcludedFileAboveTheLimitBlocksUnmount(t *testing.T) {
 	require.NoError(t, os.Truncate(filepath.Join(directory, "scratch/sparse"), 200<<30))
 	expectedfailure.Run(t, "cache-and-limit-refusals", `would have 2147483648\d\d bytes`, func() error {
 		return f.client.Unmount(t.Context(), directory, client.UnmountOptions{})
-	})
-}
-
-func TestPathRulesWithinTheLimitsAreRefused(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	f.Create("ws", "")
-	var rules client.PathRules
-	for index := range 250 {
-		rules.Exclude = append(rules.Exclude, fmt.Sprint(strings.Repeat("directory/", 30), index))
-	}
-	expectedfailure.Run(t, "cache-and-limit-refusals", `the limit is 65536`, func() error {
-		_, err := f.client.SetRules(t.Context(), "ws", rules)
-		return err
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -34,7 +35,9 @@ const (
 	maxShards            = 256
 	maxTextBytes         = 1024
 	maxLabelBytes        = 16 << 10
-	maxRulesBytes        = 64 << 10
+	// maxRulesBytes holds four kinds of 256 globs of 1,024 bytes.
+	maxRulesBytes         = 1088 << 10
+	maxVersion1RulesBytes = 64 << 10
 )
 
 func checkLimit(subject string, value, limit int) error {
@@ -73,7 +76,10 @@ func validateDescription(author, message string) error {
 	)
 }
 
-func validateRules(rules *pb.PathRules) error {
+func (t *transaction) validateRules(rules *pb.PathRules) error {
+	if !t.isActive(format.StateVersion2) {
+		return checkLimit("the size of the path rules", proto.Size(rules), maxVersion1RulesBytes)
+	}
 	return checkLimit("the size of the path rules", proto.Size(rules), maxRulesBytes)
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -86,7 +87,7 @@ func (t *transaction) newWorkspace(workspaceID []byte) (*pb.WorkspaceRecord, err
 func (t *transaction) createWorkspace(r request, create *pb.CreateWorkspace) (*pb.Result, error) {
 	if err := cmp.Or(
 		t.checkNameIsFree(create.Name), validateDescription(create.Author, create.Message),
-		validateRules(create.Rules), validatePayload(create.Payload),
+		t.validateRules(create.Rules), validatePayload(create.Payload),
 	); err != nil {
 		return nil, err
 	}
@@ -134,10 +135,26 @@ func (t *transaction) publishWorkspace(r request, workspace *pb.WorkspaceRecord,
 
 func (t *transaction) setRules(update *pb.SetRules) (*pb.Result, error) {
 	workspace, err := t.findWorkspace(update.Workspace)
-	if err := cmp.Or(err, validateRules(update.Rules)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	workspace.Rules = update.Rules
+	rules := update.Rules
+	if update.KeptKinds != nil && t.isActive(format.StateVersion2) {
+		selectRules := func(isKept bool) *pb.PathRules {
+			if isKept {
+				return workspace.Rules
+			}
+			return update.Rules
+		}
+		rules = &pb.PathRules{
+			Atomic: selectRules(update.KeptKinds.Atomic).GetAtomic(), Regenerable: selectRules(update.KeptKinds.Regenerable).GetRegenerable(),
+			Exclude: selectRules(update.KeptKinds.Exclude).GetExclude(), Merge: selectRules(update.KeptKinds.Merge).GetMerge(),
+		}
+	}
+	if err := t.validateRules(rules); err != nil {
+		return nil, err
+	}
+	workspace.Rules = rules
 	t.saveWorkspace(workspace)
 	return &pb.Result{Workspace: describeWorkspace(workspace)}, nil
 }

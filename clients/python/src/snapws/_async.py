@@ -141,6 +141,7 @@ class AsyncClient(BaseClient):
     set_max_bytes = _expose(_purge.set_max_bytes)
     get_rules = _expose(operations.get_rules)
     set_rules = _expose(operations.set_rules)
+    update_rules = _expose(operations.update_rules)
     list_mounts = _expose(operations.list_mounts)
     get_status = _expose(operations.get_status)
     commit = _expose(operations.commit)

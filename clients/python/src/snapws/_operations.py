@@ -493,8 +493,22 @@ def get_rules(workspace: str) -> Operation[results.PathRules]:
 
 
 def set_rules(workspace: str, rules: results.PathRules) -> Operation[results.PathRules]:
-    """Replace the workspace's path rules, and return them."""
+    """Replace all of the workspace's path rules, and return them. After get_rules it can undo a concurrent change: use update_rules."""
     return _decode_rules((yield Call("Configure", {"workspace": workspace, "rules": asdict(rules)}, is_mutation=True)))
+
+
+def update_rules(
+    workspace: str,
+    *,
+    atomic: list[str] | None = None,
+    regenerable: list[str] | None = None,
+    exclude: list[str] | None = None,
+    merge: list[results.MergeRule] | None = None,
+) -> Operation[results.PathRules]:
+    """Replace the kinds of rule that are not None, in one step, and return all of them. An empty list clears its kind."""
+    rules = {"atomic": atomic, "regenerable": regenerable, "exclude": exclude, "merge": None if merge is None else [asdict(rule) for rule in merge]}
+    request = {"workspace": workspace, "rules": rules, "keptKinds": {kind: value is None for kind, value in rules.items()}}
+    return _decode_rules((yield Call("UpdateRules", request, is_mutation=True)))
 
 
 def _write_all(output: BinaryIO, data: bytes) -> None:
