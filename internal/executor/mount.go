@@ -144,6 +144,7 @@ func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error)
 			p.request.DigestKey, p.request.KeyedDigest = manifest.ParseDigestKey(p.result.GetDigestKey()), p.result.GetGeneration().GetKeyedDigest()
 			p.request.TotalBytes, p.request.EntryCount = p.result.GetGeneration().GetTotalBytes(), p.result.GetGeneration().GetEntryCount()
 			s.workspaceIDs.Add(open.GetWorkspace(), p.request.WorkspaceID)
+			s.session.ObserveLeaseTTL(time.Duration(p.result.GetLeaseTtlNs()))
 			return p, nil
 		}
 		if apierror.HasCode(err, apierror.OutcomeUnknown) {
@@ -176,7 +177,7 @@ func getRootID(workspace *pb.WorkspaceInfo) id.Workspace {
 
 // openInstance pins a generation, completes record with it, and brings it into the cache.
 func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open *pb.OpenMount) (*instance, error) {
-	open.Labels = record.GetLabels()
+	open.Labels, open.ReplacedMountId = record.GetLabels(), record.GetId() // Only the record of a rebase has an ID yet.
 	finishPinning, err := s.mounting.admit(ctx)
 	if err != nil {
 		return nil, err

@@ -990,9 +990,11 @@ type OpenMount struct {
 	WorkspaceId []byte            `protobuf:"bytes,5,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	Labels      map[string]string `protobuf:"bytes,6,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Since version 2. The mount pins this checkpoint's generation, and inherits its commits.
-	CheckpointId  []byte `protobuf:"bytes,15,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckpointId []byte `protobuf:"bytes,15,opt,name=checkpoint_id,json=checkpointId,proto3" json:"checkpoint_id,omitempty"`
+	// Since version 2. The mount that a rebase replaces with this one, which goes on pinning its commits.
+	ReplacedMountId []byte `protobuf:"bytes,16,opt,name=replaced_mount_id,json=replacedMountId,proto3" json:"replaced_mount_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OpenMount) Reset() {
@@ -1070,6 +1072,13 @@ func (x *OpenMount) GetLabels() map[string]string {
 func (x *OpenMount) GetCheckpointId() []byte {
 	if x != nil {
 		return x.CheckpointId
+	}
+	return nil
+}
+
+func (x *OpenMount) GetReplacedMountId() []byte {
+	if x != nil {
+		return x.ReplacedMountId
 	}
 	return nil
 }
@@ -2281,9 +2290,11 @@ func (x *UndeleteWorkspace) GetNewName() string {
 }
 
 type SetRules struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
-	Rules         *PathRules             `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workspace string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	Rules     *PathRules             `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Since version 2. As in UpdateRulesRequest.
+	KeptKinds     *RuleKinds `protobuf:"bytes,3,opt,name=kept_kinds,json=keptKinds,proto3" json:"kept_kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2328,6 +2339,13 @@ func (x *SetRules) GetWorkspace() string {
 func (x *SetRules) GetRules() *PathRules {
 	if x != nil {
 		return x.Rules
+	}
+	return nil
+}
+
+func (x *SetRules) GetKeptKinds() *RuleKinds {
+	if x != nil {
+		return x.KeptKinds
 	}
 	return nil
 }
@@ -2745,7 +2763,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vstate.proto\x1a\vusage.proto\"\x94\x10\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\x94\x10\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
@@ -2826,7 +2844,7 @@ const file_command_proto_rawDesc = "" +
 	"missingSum\x120\n" +
 	"\x14missing_stored_bytes\x18\x03 \x01(\x03R\x12missingStoredBytes\"$\n" +
 	"\x0eRevokeIdentity\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xce\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xfa\x02\n" +
 	"\tOpenMount\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12\x1c\n" +
 	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -2836,7 +2854,8 @@ const file_command_proto_rawDesc = "" +
 	"\x11source_generation\x18\x04 \x01(\x04R\x10sourceGeneration\x12!\n" +
 	"\fworkspace_id\x18\x05 \x01(\fR\vworkspaceId\x128\n" +
 	"\x06labels\x18\x06 \x03(\v2 .snapws.v1.OpenMount.LabelsEntryR\x06labels\x12#\n" +
-	"\rcheckpoint_id\x18\x0f \x01(\fR\fcheckpointId\x1a9\n" +
+	"\rcheckpoint_id\x18\x0f \x01(\fR\fcheckpointId\x12*\n" +
+	"\x11replaced_mount_id\x18\x10 \x01(\fR\x0freplacedMountId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"*\n" +
@@ -2941,10 +2960,12 @@ const file_command_proto_rawDesc = "" +
 	"\x11UndeleteWorkspace\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x19\n" +
-	"\bnew_name\x18\x03 \x01(\tR\anewName\"T\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\"\x89\x01\n" +
 	"\bSetRules\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12*\n" +
-	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\"\xb4\x01\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x123\n" +
+	"\n" +
+	"kept_kinds\x18\x03 \x01(\v2\x14.snapws.v1.RuleKindsR\tkeptKinds\"\xb4\x01\n" +
 	"\x04Tick\x12!\n" +
 	"\fretention_ns\x18\x01 \x01(\x03R\vretentionNs\x12 \n" +
 	"\flease_ttl_ns\x18\x02 \x01(\x03R\n" +
@@ -3048,8 +3069,9 @@ var file_command_proto_goTypes = []any{
 	(*InlineChunk)(nil),        // 43: snapws.v1.InlineChunk
 	(*Pack)(nil),               // 44: snapws.v1.Pack
 	(*PathRules)(nil),          // 45: snapws.v1.PathRules
-	(*MemberSettings)(nil),     // 46: snapws.v1.MemberSettings
-	(*CompactionDebt)(nil),     // 47: snapws.v1.CompactionDebt
+	(*RuleKinds)(nil),          // 46: snapws.v1.RuleKinds
+	(*MemberSettings)(nil),     // 47: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),     // 48: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
 	31, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
@@ -3102,15 +3124,16 @@ var file_command_proto_depIdxs = []int32{
 	15, // 47: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
 	45, // 48: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
 	45, // 49: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	46, // 50: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	44, // 51: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	44, // 52: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	47, // 53: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	46, // 50: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	47, // 51: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	44, // 52: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	44, // 53: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	48, // 54: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3122,6 +3145,7 @@ func file_command_proto_init() {
 	file_cluster_proto_init()
 	file_common_proto_init()
 	file_purge_proto_init()
+	file_rules_proto_init()
 	file_state_proto_init()
 	file_usage_proto_init()
 	file_command_proto_msgTypes[0].OneofWrappers = []any{

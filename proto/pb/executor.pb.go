@@ -3223,7 +3223,7 @@ var File_executor_proto protoreflect.FileDescriptor
 
 const file_executor_proto_rawDesc = "" +
 	"\n" +
-	"\x0eexecutor.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vfiles.proto\x1a\vpurge.proto\x1a\rstorage.proto\x1a\vusage.proto\x1a\vwatch.proto\"0\n" +
+	"\x0eexecutor.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vfiles.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\rstorage.proto\x1a\vusage.proto\x1a\vwatch.proto\"0\n" +
 	"\x10WorkspaceRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"P\n" +
 	"\x12GenerationResponse\x12\x1e\n" +
@@ -3509,7 +3509,7 @@ const file_executor_proto_rawDesc = "" +
 	"\tMergeMode\x12\x13\n" +
 	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
 	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x022\x91\x1a\n" +
+	"\x10MERGE_MODE_UNION\x10\x022\xd5\x1a\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x12R\n" +
 	"\rCompareSource\x12\x1f.snapws.v1.CompareSourceRequest\x1a .snapws.v1.CompareSourceResponse\x126\n" +
@@ -3550,7 +3550,8 @@ const file_executor_proto_rawDesc = "" +
 	"\bUndelete\x12\x1a.snapws.v1.UndeleteRequest\x1a\x18.snapws.v1.WorkspaceInfo\x12:\n" +
 	"\x05Purge\x12\x17.snapws.v1.PurgeRequest\x1a\x18.snapws.v1.PurgeResponse\x12F\n" +
 	"\tListUsage\x12\x1b.snapws.v1.ListUsageRequest\x1a\x1c.snapws.v1.ListUsageResponse\x12>\n" +
-	"\tConfigure\x12\x1b.snapws.v1.ConfigureRequest\x1a\x14.snapws.v1.PathRules\x12?\n" +
+	"\tConfigure\x12\x1b.snapws.v1.ConfigureRequest\x1a\x14.snapws.v1.PathRules\x12B\n" +
+	"\vUpdateRules\x12\x1d.snapws.v1.UpdateRulesRequest\x1a\x14.snapws.v1.PathRules\x12?\n" +
 	"\x06Export\x12\x18.snapws.v1.ExportRequest\x1a\x19.snapws.v1.ExportResponse0\x01\x12F\n" +
 	"\bPrefetch\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x1d.snapws.v1.GenerationResponse\x12@\n" +
 	"\x06Locate\x12\x1b.snapws.v1.WorkspaceRequest\x1a\x19.snapws.v1.LocateResponse\x12@\n" +
@@ -3646,25 +3647,26 @@ var file_executor_proto_goTypes = []any{
 	(*UploadRequest)(nil),              // 68: snapws.v1.UploadRequest
 	(*PurgeRequest)(nil),               // 69: snapws.v1.PurgeRequest
 	(*ListUsageRequest)(nil),           // 70: snapws.v1.ListUsageRequest
-	(*CollectRequest)(nil),             // 71: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 72: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 73: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 74: snapws.v1.ListContendedPathsRequest
-	(*ListCheckpointsResponse)(nil),    // 75: snapws.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),     // 76: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 77: snapws.v1.ReadLogResponse
-	(*GenerationChanges)(nil),          // 78: snapws.v1.GenerationChanges
-	(*ReadPatchResponse)(nil),          // 79: snapws.v1.ReadPatchResponse
-	(*ListFilesResponse)(nil),          // 80: snapws.v1.ListFilesResponse
-	(*ReadFileResponse)(nil),           // 81: snapws.v1.ReadFileResponse
-	(*WorkspaceInfo)(nil),              // 82: snapws.v1.WorkspaceInfo
-	(*PurgeResponse)(nil),              // 83: snapws.v1.PurgeResponse
-	(*ListUsageResponse)(nil),          // 84: snapws.v1.ListUsageResponse
-	(*CollectResponse)(nil),            // 85: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 86: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 87: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 88: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 89: snapws.v1.ListContendedPathsResponse
+	(*UpdateRulesRequest)(nil),         // 71: snapws.v1.UpdateRulesRequest
+	(*CollectRequest)(nil),             // 72: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 73: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 74: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 75: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 76: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 77: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 78: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 79: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 80: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 81: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 82: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 83: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 84: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 85: snapws.v1.ListUsageResponse
+	(*CollectResponse)(nil),            // 86: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 87: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 88: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 89: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 90: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
@@ -3727,62 +3729,64 @@ var file_executor_proto_depIdxs = []int32{
 	69, // 57: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
 	70, // 58: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
 	47, // 59: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	48, // 60: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	1,  // 61: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 62: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	71, // 63: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	72, // 64: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	52, // 65: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	73, // 66: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	74, // 67: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	5,  // 68: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	7,  // 69: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	10, // 70: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	12, // 71: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	14, // 72: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	14, // 73: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	16, // 74: snapws.v1.ExecutorService.AcknowledgeFork:output_type -> snapws.v1.AcknowledgeForkResponse
-	18, // 75: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	21, // 76: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	23, // 77: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	23, // 78: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	10, // 79: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	27, // 80: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	30, // 81: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	75, // 82: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	59, // 83: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	33, // 84: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	35, // 85: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	37, // 86: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	39, // 87: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	41, // 88: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	76, // 89: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	77, // 90: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	43, // 91: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	78, // 92: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	79, // 93: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	80, // 94: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	81, // 95: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	14, // 96: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	5,  // 97: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	5,  // 98: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 99: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 100: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	82, // 101: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	82, // 102: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	83, // 103: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	84, // 104: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	61, // 105: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	49, // 106: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 107: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	51, // 108: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	85, // 109: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	86, // 110: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	87, // 111: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	88, // 112: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	89, // 113: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	68, // [68:114] is the sub-list for method output_type
-	22, // [22:68] is the sub-list for method input_type
+	71, // 60: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	48, // 61: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	1,  // 62: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	1,  // 63: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	72, // 64: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	73, // 65: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	52, // 66: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	74, // 67: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	75, // 68: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	5,  // 69: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	7,  // 70: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	10, // 71: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	12, // 72: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	14, // 73: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	14, // 74: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	16, // 75: snapws.v1.ExecutorService.AcknowledgeFork:output_type -> snapws.v1.AcknowledgeForkResponse
+	18, // 76: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	21, // 77: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	23, // 78: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	23, // 79: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	10, // 80: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	27, // 81: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	30, // 82: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	76, // 83: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	59, // 84: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	33, // 85: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	35, // 86: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	37, // 87: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	39, // 88: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	41, // 89: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	77, // 90: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	78, // 91: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	43, // 92: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	79, // 93: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	80, // 94: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	81, // 95: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	82, // 96: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	14, // 97: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	5,  // 98: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	5,  // 99: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	2,  // 100: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	2,  // 101: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	83, // 102: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	83, // 103: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	84, // 104: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	85, // 105: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	61, // 106: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	61, // 107: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	49, // 108: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	2,  // 109: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	51, // 110: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	86, // 111: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	87, // 112: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	88, // 113: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	89, // 114: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	90, // 115: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	69, // [69:116] is the sub-list for method output_type
+	22, // [22:69] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -3798,6 +3802,7 @@ func file_executor_proto_init() {
 	file_common_proto_init()
 	file_files_proto_init()
 	file_purge_proto_init()
+	file_rules_proto_init()
 	file_storage_proto_init()
 	file_usage_proto_init()
 	file_watch_proto_init()

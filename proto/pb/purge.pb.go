@@ -302,8 +302,10 @@ type PurgeWorkspace struct {
 	// The largest value stands for the whole workspace.
 	BeforeGeneration uint64           `protobuf:"varint,2,opt,name=before_generation,json=beforeGeneration,proto3" json:"before_generation,omitempty"`
 	Copies           []*WorkspaceCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The name that the request gave. The workspace must still have it.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeWorkspace) Reset() {
@@ -355,6 +357,13 @@ func (x *PurgeWorkspace) GetCopies() []*WorkspaceCopy {
 		return x.Copies
 	}
 	return nil
+}
+
+func (x *PurgeWorkspace) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // A workspace that copied chunks or references to packs from the purged one, which included those of its history.
@@ -855,11 +864,12 @@ const file_purge_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10generation_count\x18\x03 \x01(\x03R\x0fgenerationCount\">\n" +
 	"\x19ListContentHoldersRequest\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\x92\x01\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xa6\x01\n" +
 	"\x0ePurgeWorkspace\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x120\n" +
-	"\x06copies\x18\x03 \x03(\v2\x18.snapws.v1.WorkspaceCopyR\x06copies\"i\n" +
+	"\x06copies\x18\x03 \x03(\v2\x18.snapws.v1.WorkspaceCopyR\x06copies\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"i\n" +
 	"\rWorkspaceCopy\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x125\n" +
 	"\x17is_of_purged_generation\x18\x02 \x01(\bR\x14isOfPurgedGeneration\"Q\n" +

@@ -942,9 +942,13 @@ type GenerationRecord struct {
 	// Since version 2. The keyed digest, if CompleteKeyedSum added it after info was published.
 	LateKeyedDigest []byte `protobuf:"bytes,7,opt,name=late_keyed_digest,json=lateKeyedDigest,proto3" json:"late_keyed_digest,omitempty"`
 	// Since version 2. The keyed sum of all entries, if it is known. It must never reach a run.
-	KeyedSum      []byte `protobuf:"bytes,8,opt,name=keyed_sum,json=keyedSum,proto3" json:"keyed_sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyedSum []byte `protobuf:"bytes,8,opt,name=keyed_sum,json=keyedSum,proto3" json:"keyed_sum,omitempty"`
+	// Since version 2. The first of the mount's origin_ids. Each mount that lists it pins the generation.
+	OriginId []byte `protobuf:"bytes,9,opt,name=origin_id,json=originId,proto3" json:"origin_id,omitempty"`
+	// Since version 2. The clock of the next generation, once that has expired.
+	SupersededClock *int64 `protobuf:"varint,10,opt,name=superseded_clock,json=supersededClock,proto3,oneof" json:"superseded_clock,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -1031,6 +1035,20 @@ func (x *GenerationRecord) GetKeyedSum() []byte {
 		return x.KeyedSum
 	}
 	return nil
+}
+
+func (x *GenerationRecord) GetOriginId() []byte {
+	if x != nil {
+		return x.OriginId
+	}
+	return nil
+}
+
+func (x *GenerationRecord) GetSupersededClock() int64 {
+	if x != nil && x.SupersededClock != nil {
+		return *x.SupersededClock
+	}
+	return 0
 }
 
 // One version of one path.
@@ -1744,7 +1762,9 @@ type MountRecord struct {
 	// Since version 2. The last generation that the mount committed.
 	LastGeneration uint64 `protobuf:"varint,9,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
 	// Since version 2. From the checkpoint that the mount resumes.
-	Inherited     []*InheritedCommits `protobuf:"bytes,15,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited []*InheritedCommits `protobuf:"bytes,15,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	// Since version 2, after a rebase. The first of the mounts that this one replaces, and then those whose commits that one inherited.
+	OriginIds     [][]byte `protobuf:"bytes,16,rep,name=origin_ids,json=originIds,proto3" json:"origin_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1869,13 @@ func (x *MountRecord) GetInherited() []*InheritedCommits {
 	return nil
 }
 
+func (x *MountRecord) GetOriginIds() [][]byte {
+	if x != nil {
+		return x.OriginIds
+	}
+	return nil
+}
+
 type SessionRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RenewedClock int64                  `protobuf:"varint,1,opt,name=renewed_clock,json=renewedClock,proto3" json:"renewed_clock,omitempty"`
@@ -1857,7 +1884,9 @@ type SessionRecord struct {
 	// The lease has expired, and all mounts and stages are released.
 	IsReleased bool `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
 	// Since version 2. From the last renewal.
-	Erasure       *ErasureProgress `protobuf:"bytes,4,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	Erasure *ErasureProgress `protobuf:"bytes,4,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	// Since version 2. The lease TTL that the executor was last told, from which it derives its renewal interval.
+	ReportedTtlNs int64 `protobuf:"varint,5,opt,name=reported_ttl_ns,json=reportedTtlNs,proto3" json:"reported_ttl_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1918,6 +1947,13 @@ func (x *SessionRecord) GetErasure() *ErasureProgress {
 		return x.Erasure
 	}
 	return nil
+}
+
+func (x *SessionRecord) GetReportedTtlNs() int64 {
+	if x != nil {
+		return x.ReportedTtlNs
+	}
+	return 0
 }
 
 // A session has received its results up to observed_index, except those of unresolved_ids.
@@ -2308,7 +2344,7 @@ const file_state_proto_rawDesc = "" +
 	"\finline_bytes\x18\x02 \x01(\x03R\vinlineBytes\x12\x1d\n" +
 	"\n" +
 	"pack_count\x18\x03 \x01(\x03R\tpackCount\x12.\n" +
-	"\x13aborted_stage_count\x18\x04 \x01(\x03R\x11abortedStageCount\"\x97\x02\n" +
+	"\x13aborted_stage_count\x18\x04 \x01(\x03R\x11abortedStageCount\"\xf9\x02\n" +
 	"\x10GenerationRecord\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x19\n" +
@@ -2317,7 +2353,11 @@ const file_state_proto_rawDesc = "" +
 	"\x05paths\x18\x05 \x01(\fR\x05paths\x12!\n" +
 	"\fstage_number\x18\x06 \x01(\x04R\vstageNumber\x12*\n" +
 	"\x11late_keyed_digest\x18\a \x01(\fR\x0flateKeyedDigest\x12\x1b\n" +
-	"\tkeyed_sum\x18\b \x01(\fR\bkeyedSum\"\xc5\x02\n" +
+	"\tkeyed_sum\x18\b \x01(\fR\bkeyedSum\x12\x1b\n" +
+	"\torigin_id\x18\t \x01(\fR\boriginId\x12.\n" +
+	"\x10superseded_clock\x18\n" +
+	" \x01(\x03H\x00R\x0fsupersededClock\x88\x01\x01B\x13\n" +
+	"\x11_superseded_clock\"\xc5\x02\n" +
 	"\tRowRecord\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12)\n" +
@@ -2392,7 +2432,7 @@ const file_state_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12)\n" +
 	"\x10compaction_epoch\x18\x05 \x01(\x04R\x0fcompactionEpoch\x12\x1f\n" +
 	"\vlayer_index\x18\x06 \x01(\rR\n" +
-	"layerIndex\"\xb7\x03\n" +
+	"layerIndex\"\xd6\x03\n" +
 	"\vMountRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x18\n" +
@@ -2405,16 +2445,19 @@ const file_state_proto_rawDesc = "" +
 	"\topened_ns\x18\a \x01(\x03R\bopenedNs\x12:\n" +
 	"\x06labels\x18\b \x03(\v2\".snapws.v1.MountRecord.LabelsEntryR\x06labels\x12'\n" +
 	"\x0flast_generation\x18\t \x01(\x04R\x0elastGeneration\x129\n" +
-	"\tinherited\x18\x0f \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x1a9\n" +
+	"\tinherited\x18\x0f \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x12\x1d\n" +
+	"\n" +
+	"origin_ids\x18\x10 \x03(\fR\toriginIds\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd8\x01\n" +
 	"\rSessionRecord\x12#\n" +
 	"\rrenewed_clock\x18\x01 \x01(\x03R\frenewedClock\x12#\n" +
 	"\rexpired_clock\x18\x02 \x01(\x03R\fexpiredClock\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
 	"isReleased\x124\n" +
-	"\aerasure\x18\x04 \x01(\v2\x1a.snapws.v1.ErasureProgressR\aerasure\"e\n" +
+	"\aerasure\x18\x04 \x01(\v2\x1a.snapws.v1.ErasureProgressR\aerasure\x12&\n" +
+	"\x0freported_ttl_ns\x18\x05 \x01(\x03R\rreportedTtlNs\"e\n" +
 	"\x15AcknowledgementRecord\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12%\n" +
 	"\x0eunresolved_ids\x18\x02 \x03(\fR\runresolvedIds\"M\n" +
@@ -2554,6 +2597,7 @@ func file_state_proto_init() {
 	file_common_proto_init()
 	file_purge_proto_init()
 	file_state_proto_msgTypes[5].OneofWrappers = []any{}
+	file_state_proto_msgTypes[7].OneofWrappers = []any{}
 	file_state_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -12,16 +12,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
-	// maxRenewalInterval bounds how long an abandoned pin or stage stays in storage.
-	maxRenewalInterval = time.Minute
-	renewalsPerLease   = 4
-	retryInterval      = time.Second
-	submitTimeout      = 10 * time.Second
+	retryInterval = time.Second
+	submitTimeout = 10 * time.Second
 	// closeDelay collects the mounts that one log entry closes, and a busy executor sends one entry each closeInterval.
 	closeDelay    = 20 * time.Millisecond
 	closeInterval = 200 * time.Millisecond
@@ -55,6 +53,8 @@ type Session struct {
 	// held maps each held ID to the last log index at which storage had no pin for it, or 0.
 	held    map[[id.Size]byte]uint64
 	erasure *pb.ErasureProgress
+	// leaseTTL is the one from which Run has derived its interval, or 0.
+	leaseTTL time.Duration
 }
 
 // New returns a Session. The caller holds all recovered IDs before it calls Run.
@@ -97,6 +97,15 @@ func (s *Session) RenewSoon() {
 	}
 }
 
+// ObserveLeaseTTL starts a renewal if leaseTTL is new, because storage then expects the interval that follows from it.
+func (s *Session) ObserveLeaseTTL(leaseTTL time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if leaseTTL != s.leaseTTL {
+		s.RenewSoon()
+	}
+}
+
 // SetErasureProgress adds progress to each renewal, and starts one if it has changed. Before version 2 every replica ignores it.
 func (s *Session) SetErasureProgress(progress *pb.ErasureProgress) {
 	s.mutex.Lock()
@@ -125,7 +134,10 @@ func (s *Session) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		interval := retryInterval
 		if leaseTTL, err := s.renew(ctx); err == nil && leaseTTL > 0 {
-			interval = min(leaseTTL/renewalsPerLease, maxRenewalInterval)
+			interval = format.GetRenewalInterval(leaseTTL)
+			s.mutex.Lock()
+			s.leaseTTL = leaseTTL
+			s.mutex.Unlock()
 		} else if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot renew the session", "error", err)
 		}
@@ -197,7 +209,10 @@ func (s *Session) sendCloses(ctx context.Context) bool {
 // WaitForCloses gives other executors delay to send their queued closes, and releases every pin that this one no longer holds.
 func (s *Session) WaitForCloses(ctx context.Context, delay time.Duration) error {
 	time.Sleep(delay)
-	_, err := s.renew(ctx)
+	leaseTTL, err := s.renew(ctx)
+	if err == nil {
+		s.ObserveLeaseTTL(leaseTTL)
+	}
 	return err
 }
 

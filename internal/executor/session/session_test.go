@@ -61,7 +61,7 @@ func TestRenewalsListHeldIDsAndClosesAreBatched(t *testing.T) {
 			}
 		}
 		require.Equal(t, 1, closeCount)
-		require.GreaterOrEqual(t, renewalCount, renewalsPerLease)
+		require.GreaterOrEqual(t, renewalCount, 4)
 		require.Equal(t, [][]byte{kept.Bytes()}, last.GetLiveIds())
 		require.True(t, s.IsExpired(kept, 1))
 		require.False(t, s.IsExpired(kept, 1000), "a pin that was opened after the renewal")
@@ -94,4 +94,20 @@ func TestNothingIsAcknowledgedBeforeTheStateIsDurable(t *testing.T) {
 	_, err := New(storage, func() error { return failure }).renew(t.Context())
 	require.ErrorIs(t, err, failure)
 	require.Empty(t, storage.listCommands())
+}
+
+func TestAnotherLeaseTTLStartsARenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		storage := &fakeStorage{}
+		s := New(storage, func() error { return nil })
+		go s.Run(t.Context())
+		synctest.Wait()
+		count := len(storage.listCommands())
+		s.ObserveLeaseTTL(leaseTTL)
+		synctest.Wait()
+		require.Len(t, storage.listCommands(), count)
+		s.ObserveLeaseTTL(leaseTTL / 2)
+		synctest.Wait()
+		require.Len(t, storage.listCommands(), count+1)
+	})
 }

@@ -33,7 +33,8 @@ func (w *Writer) Restore(ctx context.Context, request *pb.RestoreRequest, author
 		return nil, err
 	}
 	// Before version 2 storage records no description with a key, and the message tells.
-	if generation := result.GetGeneration(); generation.GetMessage() != formatRestoreMessage(request) {
+	isUndescribed := result.GetReplayed() && result.GetRequestDescription() == ""
+	if generation := result.GetGeneration(); isUndescribed && generation.GetMessage() != formatRestoreMessage(request) {
 		return nil, apierror.New(apierror.InvalidArgument, "request ID %q was used for generation %d, which is not a %s",
 			request.GetRequestKey(), generation.GetGeneration(), describeRestore(request.GetGeneration()))
 	}

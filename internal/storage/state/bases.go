@@ -77,10 +77,13 @@ func (t *transaction) startFork(
 		return progress // The generation predates the digest key, and copying it computes the sum.
 	}
 	if layers[0].RowCount == 0 {
+		if generation.Info.EntryCount > 0 {
+			workspace.CopiedLayers = []*pb.BaseReference{layers[0]} // There is nothing to copy, but a purge of the source must find this fork.
+		}
 		layers = layers[1:]
 	}
 	copiedCount := countCopiedLayers(layers)
-	if workspace.CopiedLayers, workspace.Bases = layers[:copiedCount], layers[copiedCount:]; copiedCount == 0 {
+	if workspace.CopiedLayers, workspace.Bases = append(workspace.CopiedLayers, layers[:copiedCount]...), layers[copiedCount:]; copiedCount == 0 {
 		progress.Phase = pb.ForkPhase_FORK_PHASE_DONE
 	}
 	if len(workspace.Bases) > 0 {

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -64,16 +65,20 @@ func (s *store) isRoot(workspace *pb.WorkspaceRecord, record *pb.GenerationRecor
 	if isBase := workspace.BasePinCount > 0 && s.get(makeBasePinKey(workspace, generation)) != nil; isBase || workspace.Status == statusHidden {
 		return isBase
 	}
+	// A purge may drop what a mount committed before its rebase.
 	return generation == workspace.Head || len(record.Info.Tags) > 0 || s.get(makePinKey(workspace, generation)) != nil ||
-		s.isMountPinned(workspace, record.MountId)
+		generation >= workspace.PurgedBefore && (s.isMountPinned(workspace, record.MountId) || s.isMountPinned(workspace, record.OriginId))
 }
 
-// getSupersededClock returns the clock of the next generation. If that one has expired, or this one was purged, it is long past the retention.
-func (s *store) getSupersededClock(workspace *pb.WorkspaceRecord, generation uint64) int64 {
-	if next := s.getGeneration(workspace, generation+1); next != nil && generation >= workspace.PurgedBefore {
+// getSupersededClock returns the clock of the next generation. If version 1 has expired that one, or this one was purged, it is long past the retention.
+func (s *store) getSupersededClock(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) int64 {
+	if record.Info.Generation < workspace.PurgedBefore {
+		return -maxDuration
+	}
+	if next := s.getGeneration(workspace, record.Info.Generation+1); next != nil {
 		return next.Clock
 	}
-	return -maxDuration
+	return *cmp.Or(record.SupersededClock, new(int64(-maxDuration)))
 }
 
 func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Result, error) {
@@ -83,8 +88,12 @@ func (t *transaction) expireGenerations(expiry *pb.ExpireGenerations) (*pb.Resul
 	}
 	for _, generation := range expiry.Generations {
 		record := t.getGeneration(workspace, generation)
-		if record != nil && !t.isRoot(workspace, record) && t.getSupersededClock(workspace, generation) <= t.getRetentionStart() {
+		if record != nil && !t.isRoot(workspace, record) && t.getSupersededClock(workspace, record) <= t.getRetentionStart() {
 			t.delete(makeGenerationKey(workspace, generation))
+			if previous := t.getGeneration(workspace, generation-1); previous != nil && t.isActive(format.StateVersion2) {
+				previous.SupersededClock = &record.Clock // The retention may be raised.
+				t.saveGeneration(workspace, previous)
+			}
 		}
 	}
 	return &pb.Result{}, nil

@@ -101,6 +101,9 @@ func (e *editor) finishCommit(r request) (*pb.Result, error) {
 	if e.t.isActive(format.StateVersion2) {
 		record.Info.Labels = e.mount.Labels
 	}
+	if len(e.mount.OriginIds) > 0 {
+		record.OriginId = e.mount.OriginIds[0]
+	}
 	if e.stageNumber == 0 {
 		record.Paths = e.changedPaths
 	} else {

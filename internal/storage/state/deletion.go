@@ -95,6 +95,7 @@ func (t *transaction) expireDeletedWorkspace(workspaceID []byte) {
 	if workspace := t.getWorkspace(workspaceID); workspace.GetStatus() == statusDeleted && !isRecoverable(t.global, workspace) {
 		if t.removeDeletedName(workspace); t.getPurge(workspaceID) != nil { // It may be the last to have what a purge dropped.
 			workspace.PurgedBefore = allGenerations
+			t.purgeHiddenBases(workspace)
 			t.startErasure(workspace, nil)
 		}
 		t.discardWorkspace(workspace)

@@ -48,17 +48,21 @@ func listInheritedCommits(mount *pb.MountRecord, lastGeneration uint64) ([]*pb.I
 // addInheritedPins pins all commits of the inherited mounts, also after those have closed. The caller saves the workspace.
 func (t *transaction) addInheritedPins(workspace *pb.WorkspaceRecord, inherited []*pb.InheritedCommits, delta int64) {
 	for _, commits := range inherited {
-		key := makeKey(tableInheritedMount, workspace.Id, commits.MountId)
-		if count := int64(decodeNumber(t.get(key))) + delta; count > 0 {
-			t.set(key, encodeNumber(uint64(count)))
-		} else {
-			t.delete(key)
-			t.noteGarbage(workspace, t.getRetentionStart())
-		}
+		t.addCommitPins(workspace, commits.MountId, delta)
 	}
 }
 
-// isMountPinned reports whether a mount is open, or a checkpoint or an open mount inherits its commits.
+func (t *transaction) addCommitPins(workspace *pb.WorkspaceRecord, mountID []byte, delta int64) {
+	key := makeKey(tableInheritedMount, workspace.Id, mountID)
+	if count := int64(decodeNumber(t.get(key))) + delta; count > 0 {
+		t.set(key, encodeNumber(uint64(count)))
+	} else {
+		t.delete(key)
+		t.noteGarbage(workspace, t.getRetentionStart())
+	}
+}
+
+// isMountPinned reports whether a mount is open, or a checkpoint or an open mount inherits its commits or has it as an origin.
 func (s *store) isMountPinned(workspace *pb.WorkspaceRecord, mountID []byte) bool {
 	return len(mountID) > 0 && (s.get(makeKey(tableMount, mountID)) != nil || s.get(makeKey(tableInheritedMount, workspace.Id, mountID)) != nil)
 }

@@ -59,6 +59,9 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 	if err := cmp.Or(t.requireVersion2("a purge"), err, limitErr); err != nil {
 		return nil, err
 	}
+	if purge.Name != workspace.Name {
+		return nil, apierror.New(apierror.NotFound, "workspace %.200q was recovered as %q meanwhile, and is not purged", purge.Name, workspace.Name)
+	}
 	if err := cmp.Or(validatePurge(workspace, purge.BeforeGeneration), t.checkUnheld(workspace, purge.BeforeGeneration)); err != nil {
 		return nil, err
 	}
@@ -71,23 +74,31 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 			t.saveWorkspace(other)
 		}
 	}
-	for _, reference := range workspace.Bases {
-		if base := t.getWorkspace(reference.WorkspaceId); base.Status == statusHidden {
-			base.PurgedBefore = allGenerations // Only its forks have its content, so it is erased when they release it.
-			t.saveWorkspace(base)
-		}
-	}
+	t.purgeHiddenBases(workspace)
 	workspace.PurgedBefore = max(workspace.PurgedBefore, purge.BeforeGeneration)
 	t.startErasure(workspace, purge.Copies)
 	if purge.BeforeGeneration != allGenerations {
 		t.saveWorkspace(workspace)
 		return &pb.Result{}, nil
 	}
-	if workspace.Status == statusLive {
-		t.markDeleted(r, workspace) // Its name in tableDeletedName leads a repeat to the record.
+	// Its name in tableDeletedName leads a repeat to the record.
+	if key := makeKey(tableDeletedName, []byte(workspace.Name)); workspace.Status == statusLive {
+		t.markDeleted(r, workspace)
+	} else if t.get(key) == nil {
+		t.set(key, workspace.Id)
 	}
 	t.discardWorkspace(workspace)
 	return &pb.Result{}, nil
+}
+
+// purgeHiddenBases has the bases whose content only forks can read erased when those release them.
+func (t *transaction) purgeHiddenBases(workspace *pb.WorkspaceRecord) {
+	for _, reference := range workspace.Bases {
+		if base := t.getWorkspace(reference.WorkspaceId); base.Status == statusHidden {
+			base.PurgedBefore = allGenerations
+			t.saveWorkspace(base)
+		}
+	}
 }
 
 func validatePurge(workspace *pb.WorkspaceRecord, before uint64) error {
@@ -101,7 +112,8 @@ func validatePurge(workspace *pb.WorkspaceRecord, before uint64) error {
 	return nil
 }
 
-// checkUnheld fails if a mount, checkpoint or tag holds a generation below before. A mount's commits are above the generation that it pins.
+// checkUnheld fails if a mount, checkpoint or tag holds a generation below before.
+// A mount's commits since its last rebase are above the generation that it pins.
 func (s *store) checkUnheld(workspace *pb.WorkspaceRecord, before uint64) error {
 	for generation := range s.scanBackward(makeKey(tablePin, workspace.Id), encodeNumber(before)) {
 		return apierror.New(apierror.Busy, "generation %d of workspace %q is mounted or is being forked", decodeNumber(generation), workspace.Name)

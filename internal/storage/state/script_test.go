@@ -28,7 +28,7 @@ import (
 //	configure RETENTION LEASE_TTL         advance DURATION           gc            count TABLES
 //	create WS CHANGES                     fork WS NEW [+at:N]        delete WS     undelete WS
 //	tag WS NAME [+at:N]                   untag WS NAME              log WS [PATH]
-//	read WS [+at:N] [+from:N]             mount M WS [+at:N] [+source:N]           close M
+//	read WS [+at:N] [+from:N]             mount M WS [+at:N] [+source:N] [+rebase]           close M
 //	commit M CHANGES [+base:N] [+require:PATH [+glob:GLOB]] [+replace:PATH] [+copy:N:PATH] [+pack] [+key:KEY] [+provisional] [+restored]
 //	stage M CHANGES     adds a batch to M's stage
 //	step M              applies M's staged Commit once, and finish M until it ends
@@ -141,6 +141,10 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 	case "mount":
 		open := &pb.OpenMount{
 			MountId: statetest.NewID(), Workspace: arguments[0], Generation: parseNumber(options["at"]), SourceGeneration: parseNumber(options["source"]),
+		}
+		if _, ok := options["rebase"]; ok {
+			open.ReplacedMountId = mount.ID
+			defer s.apply(name, &pb.CloseMounts{MountIds: [][]byte{open.ReplacedMountId}})
 		}
 		if checkpoint, ok := options["checkpoint"]; ok {
 			open.CheckpointId = s.getID(checkpoint)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
@@ -28,6 +29,23 @@ func (t *transaction) extendLease(session string) {
 	record := t.getSession(session)
 	record.RenewedClock, record.IsReleased = t.global.Clock, false
 	t.setRecord(makeKey(tableSession, []byte(session)), record)
+}
+
+// reportLeaseTTL records that the result of this entry tells the session the lease TTL.
+func (t *transaction) reportLeaseTTL(session string) {
+	if record := t.getSession(session); record.ReportedTtlNs != t.global.LeaseTtlNs && t.isActive(format.StateVersion2) {
+		record.ReportedTtlNs = t.global.LeaseTtlNs
+		t.setRecord(makeKey(tableSession, []byte(session)), record)
+	}
+}
+
+// getLeaseEnd counts the lease TTL, since version 2, from when the next renewal is due.
+func (t *transaction) getLeaseEnd(session *pb.SessionRecord) int64 {
+	end := session.RenewedClock + t.global.LeaseTtlNs
+	if t.isActive(format.StateVersion2) {
+		end += int64(format.GetRenewalInterval(time.Duration(max(session.ReportedTtlNs, t.global.LeaseTtlNs))))
+	}
+	return end
 }
 
 func (t *transaction) addHolding(session string, holdingID []byte) {
@@ -87,6 +105,7 @@ func (t *transaction) renewSession(r request, renewal *pb.RenewSession) (*pb.Res
 		t.setRecord(makeKey(tableSession, []byte(r.Session)), session)
 	}
 	t.extendLease(r.Session)
+	t.reportLeaseTTL(r.Session)
 	return result, nil
 }
 
@@ -98,7 +117,7 @@ func (t *transaction) expireSessions() (hasMore bool) {
 	var next []byte
 	for name, value := range t.scan(makeKey(tableSession), cursor) {
 		session := decodeRecord[pb.SessionRecord](value)
-		if !session.IsReleased && session.RenewedClock+t.global.LeaseTtlNs < t.global.Clock {
+		if !session.IsReleased && t.getLeaseEnd(session) < t.global.Clock {
 			hasMore = !t.expireSession(string(name), session, &releases)
 		}
 		if hasMore || !checks.spend(1) {
@@ -189,12 +208,32 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 	mount := &pb.MountRecord{
 		Id: open.MountId, Writer: t.global.Index, Session: r.Session, WorkspaceId: workspace.Id,
 		Generation: generation.Info.Generation, SourceGeneration: open.SourceGeneration, OpenedNs: r.WallTimeNs, Labels: open.Labels,
-		Inherited: checkpoint.GetInherited(),
+		Inherited: checkpoint.GetInherited(), OriginIds: t.listOriginIDs(r, workspace, open.ReplacedMountId),
 	}
 	t.setRecord(makeKey(tableMount, mount.Id), mount)
 	t.addHolding(r.Session, mount.Id)
+	t.reportLeaseTTL(r.Session)
 	t.addMountPins(workspace, mount, 1)
 	return t.describeMount(workspace, generation), nil
+}
+
+// listOriginIDs returns the origin_ids of a mount that replaces another. Further rebases keep the list as it is.
+func (t *transaction) listOriginIDs(r request, workspace *pb.WorkspaceRecord, replacedID []byte) [][]byte {
+	if len(replacedID) == 0 || !t.isActive(format.StateVersion2) {
+		return nil
+	}
+	replaced, err := t.findOwnMount(r, replacedID, workspace.Id)
+	if err != nil {
+		return nil // Its pins ended with its lease.
+	}
+	if len(replaced.OriginIds) > 0 {
+		return replaced.OriginIds
+	}
+	originIDs := [][]byte{replaced.Id}
+	for _, commits := range replaced.Inherited {
+		originIDs = append(originIDs, commits.MountId)
+	}
+	return originIDs
 }
 
 func (t *transaction) describeMount(workspace *pb.WorkspaceRecord, generation *pb.GenerationRecord) *pb.Result {
@@ -226,6 +265,9 @@ func (t *transaction) closeMount(mount *pb.MountRecord) {
 func (t *transaction) addMountPins(workspace *pb.WorkspaceRecord, mount *pb.MountRecord, delta int64) {
 	t.addPin(workspace, mount.Generation, delta)
 	t.addInheritedPins(workspace, mount.Inherited, delta)
+	for _, originID := range mount.OriginIds {
+		t.addCommitPins(workspace, originID, delta)
+	}
 	if mount.SourceGeneration != 0 {
 		t.addPin(workspace, mount.SourceGeneration, delta)
 	}

@@ -86,7 +86,7 @@ func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, er
 		if v.isRoot(workspace, record) {
 			continue
 		}
-		clock := v.getSupersededClock(workspace, record.Info.Generation)
+		clock := v.getSupersededClock(workspace, record)
 		if clock+global.RetentionNs > global.Clock || len(expiry.Generations) == maxGarbageCount {
 			finish.GarbageClock, expiry.IsIdle, expiry.IsTruncated = &clock, false, len(expiry.Generations) == maxGarbageCount
 			break

@@ -23,7 +23,11 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 	if request.GetDelete() {
 		before = allGenerations
 	}
-	if deletedID := v.get(makeKey(tableDeletedName, []byte(request.GetWorkspace()))); err != nil && request.GetDelete() && deletedID != nil {
+	var deletedID []byte
+	if err != nil && request.GetDelete() {
+		deletedID = v.findLastDeletedID(request.GetWorkspace())
+	}
+	if deletedID != nil {
 		if workspace = v.getWorkspace(deletedID); workspace.GetStatus() != statusDeleted {
 			return &pb.PurgePlan{WorkspaceId: deletedID}, nil
 		}
@@ -46,8 +50,23 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		}
 		plan.GenerationCount++
 	}
-	plan.Operation = &pb.PurgeWorkspace{WorkspaceId: workspace.Id, BeforeGeneration: before, Copies: v.listCopies(workspace, before)}
+	plan.Operation = &pb.PurgeWorkspace{WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, Copies: v.listCopies(workspace, before)}
 	return plan, nil
+}
+
+// findLastDeletedID returns nil if no deleted workspace has this name. tableDeletedName lacks it if a later one was recovered.
+func (v *View) findLastDeletedID(name string) []byte {
+	if deletedID := v.get(makeKey(tableDeletedName, []byte(name))); deletedID != nil {
+		return deletedID
+	}
+	var last *pb.WorkspaceRecord
+	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
+		workspace := decodeRecord[pb.WorkspaceRecord](value)
+		if workspace.Name == name && workspace.Status == statusDeleted && workspace.DeletedClock >= last.GetDeletedClock() {
+			last = workspace
+		}
+	}
+	return last.GetId()
 }
 
 // listCopies returns the forks that copied from source or from such a fork, and the workspaces that share a pack with it.
@@ -74,8 +93,13 @@ func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*
 			}
 		}
 	}
-	for _, workspaceID := range v.listPackSharers(source.Id) {
+	for workspaceID, isLater := range v.listPackSharers(source.Id) {
 		isOfPurged[workspaceID] = false
+		// Nothing names the source of a fork of version 1 whose generation 1 was collected, so it may have any generation.
+		sharer := v.getWorkspace([]byte(workspaceID))
+		if isLater && before > 1 && len(sharer.GetRootId()) == 0 && sharer.GetHead() > 1 && v.getGeneration(sharer, 1) == nil {
+			forks[string(source.Id)] = append(forks[string(source.Id)], &pb.BaseReference{WorkspaceId: sharer.Id})
+		}
 	}
 	visitForks(string(source.Id), before)
 	delete(isOfPurged, string(source.Id))
@@ -100,22 +124,24 @@ func (v *View) findVersion1Source(fork, source *pb.WorkspaceRecord) []*pb.BaseRe
 	return []*pb.BaseReference{{WorkspaceId: source.Id, Generation: generation}}
 }
 
-func (v *View) listPackSharers(workspaceID []byte) (workspaceIDs []string) {
-	isShared := map[id.Pack]bool{}
-	for packID := range v.scan(makeKey(tablePackReference, workspaceID), nil) {
+// listPackSharers maps the ID of each workspace that shares a pack with this one to whether it referenced one of them later.
+func (v *View) listPackSharers(workspaceID []byte) map[string]bool {
+	writtenIndexes, isLater := map[id.Pack]uint64{}, map[string]bool{}
+	for packID, writtenIndex := range v.scan(makeKey(tablePackReference, workspaceID), nil) {
 		if v.getPack(packID).ReferenceCount > 1 {
-			isShared[id.Pack(packID)] = true
+			writtenIndexes[id.Pack(packID)] = decodeNumber(writtenIndex)
 		}
 	}
-	if len(isShared) == 0 {
+	if len(writtenIndexes) == 0 {
 		return nil
 	}
-	for suffix := range v.scan(makeKey(tablePackReference), nil) {
-		if isShared[id.Pack(suffix[id.Size:])] {
-			workspaceIDs = append(workspaceIDs, string(suffix[:id.Size]))
+	for suffix, writtenIndex := range v.scan(makeKey(tablePackReference), nil) {
+		if ownIndex, isShared := writtenIndexes[id.Pack(suffix[id.Size:])]; isShared {
+			sharerID := string(suffix[:id.Size])
+			isLater[sharerID] = isLater[sharerID] || decodeNumber(writtenIndex) > ownIndex
 		}
 	}
-	return workspaceIDs
+	return isLater
 }
 
 // ContentHolders is what the state says about who may still hold purged content.
@@ -168,7 +194,7 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 		if workspace.BasePinCount > 0 {
 			heldBefore[string(workspace.Id)] = record.BeforeGeneration
 		}
-		if v.hidesPurgedRows(workspace, record) {
+		if v.hidesPurgedRows(workspace) {
 			addName(workspace)
 		}
 	}
@@ -193,8 +219,13 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 }
 
 // hidesPurgedRows reports whether a fork's purged generations had content that stays in a base which only forks can read.
-func (v *View) hidesPurgedRows(fork *pb.WorkspaceRecord, record *pb.PurgeRecord) bool {
-	if len(record.BaseIds) == 0 || fork.PurgedBefore > fork.Head {
+func (v *View) hidesPurgedRows(fork *pb.WorkspaceRecord) bool {
+	// A base may have been hidden or purged since the purge of the fork.
+	isUnreadable := func(reference *pb.BaseReference) bool {
+		base := v.getWorkspace(reference.WorkspaceId)
+		return base.GetStatus() == statusHidden || reference.Generation < base.GetPurgedBefore()
+	}
+	if fork.PurgedBefore > fork.Head || !slices.ContainsFunc(fork.Bases, isUnreadable) {
 		return false
 	}
 	rows := v.openRows(fork)

@@ -132,6 +132,9 @@ const (
 	// ExecutorServiceConfigureProcedure is the fully-qualified name of the ExecutorService's Configure
 	// RPC.
 	ExecutorServiceConfigureProcedure = "/snapws.v1.ExecutorService/Configure"
+	// ExecutorServiceUpdateRulesProcedure is the fully-qualified name of the ExecutorService's
+	// UpdateRules RPC.
+	ExecutorServiceUpdateRulesProcedure = "/snapws.v1.ExecutorService/UpdateRules"
 	// ExecutorServiceExportProcedure is the fully-qualified name of the ExecutorService's Export RPC.
 	ExecutorServiceExportProcedure = "/snapws.v1.ExecutorService/Export"
 	// ExecutorServicePrefetchProcedure is the fully-qualified name of the ExecutorService's Prefetch
@@ -208,6 +211,8 @@ type ExecutorServiceClient interface {
 	Purge(context.Context, *pb.PurgeRequest) (*pb.PurgeResponse, error)
 	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
 	Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error)
+	// Replaces some kinds of path rule in one step.
+	UpdateRules(context.Context, *pb.UpdateRulesRequest) (*pb.PathRules, error)
 	Export(context.Context, *pb.ExportRequest) (*connect.ServerStreamForClient[pb.ExportResponse], error)
 	Prefetch(context.Context, *pb.WorkspaceRequest) (*pb.GenerationResponse, error)
 	Locate(context.Context, *pb.WorkspaceRequest) (*pb.LocateResponse, error)
@@ -457,6 +462,12 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("Configure")),
 			connect.WithClientOptions(opts...),
 		),
+		updateRules: connect.NewClient[pb.UpdateRulesRequest, pb.PathRules](
+			httpClient,
+			baseURL+ExecutorServiceUpdateRulesProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("UpdateRules")),
+			connect.WithClientOptions(opts...),
+		),
 		export: connect.NewClient[pb.ExportRequest, pb.ExportResponse](
 			httpClient,
 			baseURL+ExecutorServiceExportProcedure,
@@ -548,6 +559,7 @@ type executorServiceClient struct {
 	purge              *connect.Client[pb.PurgeRequest, pb.PurgeResponse]
 	listUsage          *connect.Client[pb.ListUsageRequest, pb.ListUsageResponse]
 	configure          *connect.Client[pb.ConfigureRequest, pb.PathRules]
+	updateRules        *connect.Client[pb.UpdateRulesRequest, pb.PathRules]
 	export             *connect.Client[pb.ExportRequest, pb.ExportResponse]
 	prefetch           *connect.Client[pb.WorkspaceRequest, pb.GenerationResponse]
 	locate             *connect.Client[pb.WorkspaceRequest, pb.LocateResponse]
@@ -872,6 +884,15 @@ func (c *executorServiceClient) Configure(ctx context.Context, req *pb.Configure
 	return nil, err
 }
 
+// UpdateRules calls snapws.v1.ExecutorService.UpdateRules.
+func (c *executorServiceClient) UpdateRules(ctx context.Context, req *pb.UpdateRulesRequest) (*pb.PathRules, error) {
+	response, err := c.updateRules.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Export calls snapws.v1.ExecutorService.Export.
 func (c *executorServiceClient) Export(ctx context.Context, req *pb.ExportRequest) (*connect.ServerStreamForClient[pb.ExportResponse], error) {
 	return c.export.CallServerStream(ctx, connect.NewRequest(req))
@@ -994,6 +1015,8 @@ type ExecutorServiceHandler interface {
 	Purge(context.Context, *pb.PurgeRequest) (*pb.PurgeResponse, error)
 	ListUsage(context.Context, *pb.ListUsageRequest) (*pb.ListUsageResponse, error)
 	Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error)
+	// Replaces some kinds of path rule in one step.
+	UpdateRules(context.Context, *pb.UpdateRulesRequest) (*pb.PathRules, error)
 	Export(context.Context, *pb.ExportRequest, *connect.ServerStream[pb.ExportResponse]) error
 	Prefetch(context.Context, *pb.WorkspaceRequest) (*pb.GenerationResponse, error)
 	Locate(context.Context, *pb.WorkspaceRequest) (*pb.LocateResponse, error)
@@ -1239,6 +1262,12 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("Configure")),
 		connect.WithHandlerOptions(opts...),
 	)
+	executorServiceUpdateRulesHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceUpdateRulesProcedure,
+		svc.UpdateRules,
+		connect.WithSchema(executorServiceMethods.ByName("UpdateRules")),
+		connect.WithHandlerOptions(opts...),
+	)
 	executorServiceExportHandler := connect.NewServerStreamHandlerSimple(
 		ExecutorServiceExportProcedure,
 		svc.Export,
@@ -1365,6 +1394,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceListUsageHandler.ServeHTTP(w, r)
 		case ExecutorServiceConfigureProcedure:
 			executorServiceConfigureHandler.ServeHTTP(w, r)
+		case ExecutorServiceUpdateRulesProcedure:
+			executorServiceUpdateRulesHandler.ServeHTTP(w, r)
 		case ExecutorServiceExportProcedure:
 			executorServiceExportHandler.ServeHTTP(w, r)
 		case ExecutorServicePrefetchProcedure:
@@ -1540,6 +1571,10 @@ func (UnimplementedExecutorServiceHandler) ListUsage(context.Context, *pb.ListUs
 
 func (UnimplementedExecutorServiceHandler) Configure(context.Context, *pb.ConfigureRequest) (*pb.PathRules, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.Configure is not implemented"))
+}
+
+func (UnimplementedExecutorServiceHandler) UpdateRules(context.Context, *pb.UpdateRulesRequest) (*pb.PathRules, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.UpdateRules is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) Export(context.Context, *pb.ExportRequest, *connect.ServerStream[pb.ExportResponse]) error {

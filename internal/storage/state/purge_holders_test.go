@@ -1,0 +1,103 @@
+package state_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/storage/gc"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func deleteWorkspace(c *statetest.Cluster, name string) {
+	c.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: name}))
+}
+
+func TestPurgeSparesAWorkspaceThatWasRecoveredUnderAnotherName(t *testing.T) {
+	c := statetest.New(t)
+	workspaceID := c.Create("w", "a=1")
+	deleteWorkspace(c, "w")
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
+	require.NoError(t, err)
+	c.Accept(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w", NewName: "kept"}))
+	requireCode(t, apierror.NotFound, c.Apply(statetest.NewCommand(plan.Operation)))
+	texts, err := c.ReadTexts(workspaceID, 0, 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a=1"}, texts)
+}
+
+func TestPurgeFindsAnOlderDeletedWorkspace(t *testing.T) {
+	c := statetest.New(t)
+	oldestID := c.Create("w", "a=1")
+	deleteWorkspace(c, "w")
+	c.Advance(time.Second)
+	createWithSecret(c, "w")
+	deleteWorkspace(c, "w")
+	c.Create("w")
+	deleteWorkspace(c, "w")
+	c.Accept(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w", NewName: "kept"}))
+	finishPurge(t, c, "w", 0)
+	finishPurge(t, c, "w", 0)
+	require.False(t, isSecretStored(t, c))
+	c.Accept(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w", WorkspaceId: oldestID}))
+}
+
+func TestPurgeListsAForkWhoseBaseWasHiddenLater(t *testing.T) {
+	c := statetest.New(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Create("w", "secret="+secret)
+	c.Fork("w", 0, "fork")
+	deleteWorkspace(c, "w")
+	c.Commit("fork", statetest.NewDelta("-secret"))
+	finishPurge(t, c, "fork", 2)
+	c.Advance(2 * time.Hour)
+	require.Equal(t, []string{"fork"}, finishPurge(t, c, "fork", 2).Forks)
+	require.Empty(t, finishPurge(t, c, "fork", 0).Forks)
+	require.False(t, isSecretStored(t, c))
+}
+
+func TestPurgeListsTheForkOfAnUnchangedFork(t *testing.T) {
+	c := statetest.New(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Create("w", "secret="+secret)
+	c.Fork("w", 0, "a")
+	c.Fork("a", 0, "b")
+	deleteWorkspace(c, "w")
+	c.Advance(2 * time.Hour)
+	require.Equal(t, []string{"b"}, finishPurge(t, c, "a", 0).Forks)
+	require.Empty(t, finishPurge(t, c, "b", 0).Forks)
+	require.Empty(t, finishPurge(t, c, "a", 0).Forks)
+	require.False(t, isSecretStored(t, c))
+}
+
+func TestPurgeListsAForkOfVersion1WithoutItsFirstGeneration(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	createWithSecret(c, "w")
+	c.Fork("w", 2, "fork")
+	c.Commit("fork", statetest.NewDelta("new=1"))
+	c.Advance(2 * time.Hour)
+	_, err := gc.New(1, c, c, c).Collect(t.Context(), "fork")
+	require.NoError(t, err)
+	c.RaiseFormatVersion()
+	require.Equal(t, []string{"fork"}, finishPurge(t, c, "w", 3).Forks)
+	require.Empty(t, finishPurge(t, c, "fork", 0).Forks)
+}
+
+func TestPurgeDropsWhatAMountCommittedBeforeItsRebase(t *testing.T) {
+	s := newScript(t)
+	s.runLines(`
+		create w => 1
+		mount m w => 1`)
+	command := s.mounts["m"].NewCommit(statetest.NewDelta("secret=" + secret))
+	command.Session = "m"
+	s.Accept(command)
+	s.runLines(`
+		commit m -secret +base:2 => 3
+		mount m w +rebase => 3`)
+	finishPurge(t, s.Cluster, "w", 3)
+	require.False(t, isSecretStored(t, s.Cluster))
+}

@@ -1,0 +1,13 @@
+# Wrong answers of a purge
+
+- **Found by** an independent tester (a model).
+- **Cost** (not measured). One scan of all workspaces for a name that has no entry among the deleted ones. A fork of version 1 can be listed although it copied a later generation.
+- **Not covered.** A fork of version 1 that has lost its generation 1 and shares no pack with its source: nothing links the two.
+
+| symptom | cause | fix | test |
+| --- | --- | --- | --- |
+| `remaining` stayed empty after the retention of a fork's deleted source had ended | The hidden bases were listed once, when the purge started. | Each call reads their status. | `TestPurgeListsAForkWhoseBaseWasHiddenLater` |
+| It lacked the fork of a fork without commits | A layer without rows was dropped, and with it the link. | It is recorded as copied. | `TestPurgeListsTheForkOfAnUnchangedFork` |
+| It lacked a fork of version 1 whose generation 1 was collected | Only that generation's message named the source. | Such a workspace is listed if it referenced a shared pack later. | `TestPurgeListsAForkOfVersion1WithoutItsFirstGeneration` |
+| `delete --purge` was `not_found` for a deleted workspace | The name led only to the last one, which was recovered. | The plan searches for the one before. | `TestPurgeFindsAnOlderDeletedWorkspace` |
+| A repeated `restore` was `invalid_argument` | It compared the message of its generation, which was purged. | It does so only for a result without a description. | `TestRepeatOfAPurgedRestoreIsReplayed` |
