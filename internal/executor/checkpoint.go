@@ -54,10 +54,10 @@ func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Durati
 	if err := s.recoverMount(ctx, m); err != nil {
 		return nil, tree, err
 	}
-	capture, err := s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+	capture, err := flushIfPossible(s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
 		options := m.commitState.AddCaptureOptions(snapshot.CaptureOptions{AllowOpenFiles: true})
 		return s.selectCapturedMount(m, options).Capture(ctx, options)
-	})(ctx)
+	}))(ctx)
 	if err != nil {
 		return nil, tree, err
 	}

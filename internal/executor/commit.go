@@ -65,9 +65,13 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	}
 	capture := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}, request.GetPaths()...)
 	if request.GetToFork() != "" {
-		return m.commitState.CommitToFork(ctx, request, capture)
+		return m.commitState.CommitToFork(ctx, request, flushIfPossible(capture))
 	}
-	return m.commitState.Commit(ctx, request, s.refuseAfterReadFailure(m, capture))
+	response, err := m.commitState.Commit(ctx, request, s.refuseAfterReadFailure(m, flushCapture(capture)))
+	if err == nil && !response.GetChanged() {
+		err = m.confirmUnchanged(ctx)
+	}
+	return response, err
 }
 
 func (s *service) CommitPaths(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
@@ -194,10 +198,10 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 }
 
 func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m *mount, next *instance) ([]*pb.SkippedPath, error) {
-	capture, err := s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+	capture, err := flushCapture(s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
 		// Excluded paths are carried over too.
 		return m.snapshot.Capture(ctx, snapshot.CaptureOptions{Saved: m.commitState.AddCaptureOptions(snapshot.CaptureOptions{}).Saved})
-	})(ctx)
+	}))(ctx)
 	if err != nil {
 		return nil, err
 	}

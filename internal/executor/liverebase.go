@@ -149,13 +149,13 @@ func (i *instance) getRebasedGeneration() uint64 {
 // attempt plans and applies the rebase. Unless it reports otherwise, an error leaves the mount as it was.
 func (r *liveRebase) attempt(ctx context.Context, capturesFrozen bool) ([]*pb.SkippedPath, error) {
 	m, capturedNanos := r.mount, snapshot.GetFileClock()
-	capture, err := r.limitCapture(func(ctx context.Context) (capture *snapshot.Capture, err error) {
+	capture, err := flushCapture(r.limitCapture(func(ctx context.Context) (capture *snapshot.Capture, err error) {
 		if !capturesFrozen {
 			return r.capture(ctx, true)
 		}
 		err = r.freeze(ctx, func([]int) error { capture, err = r.capture(ctx, false); return err })
 		return capture, err
-	})(ctx)
+	}))(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -197,6 +197,7 @@ func (r *liveRebase) update(ctx context.Context, plan *writeback.LivePlan, updat
 	if err != nil {
 		return err
 	}
+	defer updater.Close()
 	journal, err := updater.Stage(ctx, update)
 	if err == nil {
 		err = cmp.Or(updater.CheckDirectoriesUnused(plan.From), r.store.CheckSpace(proto.Size(journal)))
@@ -214,17 +215,10 @@ func (r *liveRebase) update(ctx context.Context, plan *writeback.LivePlan, updat
 		})
 	}
 	if err != nil {
-		defer updater.Close()
 		return errors.Join(err, updater.Discard(update.ExemptBytes))
 	}
-	// The caller need not wait for the disk, but the mount's next call must.
-	r.calls.running.Add(1)
-	m.finishAfterCall = func() {
-		defer r.calls.running.Done()
-		defer updater.Close()
-		if err := storeJournal(m.instance, updater, journal); err != nil {
-			_ = r.abandonUpdate(m.instance, err) // The mount reports the problem.
-		}
+	if err := storeJournal(m.instance, updater, journal); err != nil {
+		return r.abandonUpdate(m.instance, err)
 	}
 	return nil
 }

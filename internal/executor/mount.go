@@ -320,8 +320,10 @@ func (s *service) endMount(ctx context.Context, m *mount, check func(*snapshot.C
 
 func (m *mount) checkSaved(ctx context.Context, capture *snapshot.Capture) error {
 	changes, _, err := m.commitState.ListChanges(ctx, capture)
-	if err != nil || len(changes) == 0 {
+	if err != nil {
 		return err
+	} else if len(changes) == 0 {
+		return m.confirmUnchanged(ctx)
 	}
 	return apierror.New(apierror.UncommittedChanges, "%q has %d uncommitted change(s), the first to %q", m.directory, len(changes), changes[0].GetPath())
 }
@@ -360,7 +362,10 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 		MountSocket: record.GetMountSocket(), Cgroup: record.GetCgroup(), SizeLimit: record.GetSizeLimit(),
 	}
 	info.Checkpoint, info.TtlNs = record.GetCheckpoint(), record.GetTtlNs()
-	var damage error
+	var damage, dataLoss error
+	if status.snapshot != nil {
+		dataLoss = status.snapshot.CheckIntegrity()
+	}
 	if status.base != nil {
 		damage = status.base.CheckIntegrity()
 	}
@@ -369,6 +374,8 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	switch {
 	case status.recoveryErr != nil:
 		info.Problem = status.recoveryErr.Error()
+	case dataLoss != nil:
+		info.Problem = dataLoss.Error()
 	case hasReadFailed:
 		info.Problem = readFailureProblem
 	case damage != nil:

@@ -95,8 +95,6 @@ type mount struct {
 	isRemoved   bool
 	// socket is nil for a mount without one.
 	socket *mountSocket
-	// finishAfterCall, if set, runs in the background when the present call ends, and before the next one begins.
-	finishAfterCall func()
 }
 
 type mountStatus struct {
@@ -104,6 +102,7 @@ type mountStatus struct {
 	record      *pb.LocalMount
 	view        *fetch.View
 	base        writeback.Base
+	snapshot    snapshot.Mount
 	hasPending  bool
 	expiry      *expiry
 	recoveryErr error
@@ -117,7 +116,7 @@ func (m *mount) listInstances() []*instance {
 
 func (m *mount) getStatus() *mountStatus {
 	return &mountStatus{
-		id: m.id, record: m.record, view: m.view, base: m.getBase(), hasPending: m.commitState.HasPending(), recoveryErr: m.recoveryErr,
+		id: m.id, record: m.record, view: m.view, base: m.getBase(), snapshot: m.snapshot, hasPending: m.commitState.HasPending(), recoveryErr: m.recoveryErr,
 		rebasedGeneration: m.getRebasedGeneration(), expiry: &m.expiry,
 	}
 }
@@ -143,11 +142,6 @@ func (m *mount) acquire(ctx context.Context) error {
 
 func (m *mount) release() {
 	m.publishStatus()
-	if finish := m.finishAfterCall; finish != nil {
-		m.finishAfterCall = nil
-		go func() { finish(); m.release() }()
-		return
-	}
 	<-m.lock
 }
 

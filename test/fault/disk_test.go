@@ -25,6 +25,7 @@ const (
 type disk struct {
 	t                 testing.TB
 	image, mountPoint string
+	mountOptions      string
 }
 
 // attachDisk moves the data directory of a stopped node onto a new disk.
@@ -33,9 +34,15 @@ func attachDisk(t testing.TB, node *testcluster.Node) *disk {
 }
 
 func attachDiskOfSize(t testing.TB, node *testcluster.Node, size string, mkfsArguments ...string) *disk {
+	return attachFormattedDisk(t, node, "loop,discard,noinit_itable", func(image string) {
+		testcluster.RunTool(t, "mkfs.ext4", append(mkfsArguments, "-q", "-m", "0", "-E", "lazy_itable_init=1,lazy_journal_init=1", image, size)...)
+	})
+}
+
+func attachFormattedDisk(t testing.TB, node *testcluster.Node, mountOptions string, createImage func(path string)) *disk {
 	parent := filepath.Dir(node.DataDirectory)
-	d := &disk{t, filepath.Join(parent, "disk.img"), filepath.Join(parent, "disk")}
-	testcluster.RunTool(t, "mkfs.ext4", append(mkfsArguments, "-q", "-m", "0", "-E", "lazy_itable_init=1,lazy_journal_init=1", d.image, size)...)
+	d := &disk{t, filepath.Join(parent, "disk.img"), filepath.Join(parent, "disk"), mountOptions}
+	createImage(d.image)
 	require.NoError(t, os.Mkdir(d.mountPoint, 0o755))
 	d.mountImage()
 	require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))
@@ -47,17 +54,19 @@ func attachDiskOfSize(t testing.TB, node *testcluster.Node, size string, mkfsArg
 }
 
 func (d *disk) mountImage() {
-	testcluster.RunTool(d.t, "mount", "-o", "loop,discard,noinit_itable", d.image, d.mountPoint)
+	testcluster.RunTool(d.t, "mount", "-o", d.mountOptions, d.image, d.mountPoint)
 }
 
 func (d *disk) syncFiles() { testcluster.RunTool(d.t, "sync", "--file-system", d.mountPoint) }
 
 // cutPower drops every write that was not synced.
-func (d *disk) cutPower() {
+func (d *disk) cutPower() { require.NoError(d.t, d.shutDown()) }
+
+func (d *disk) shutDown() error {
 	root, err := os.Open(d.mountPoint)
 	require.NoError(d.t, err)
 	defer root.Close()
-	require.NoError(d.t, unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, shutdownNoFlush))
+	return unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, shutdownNoFlush)
 }
 
 // restorePower removes the disk's mounts, as a reboot does, and replays its journal.

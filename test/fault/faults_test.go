@@ -293,7 +293,7 @@ func (s *suite) cutPower(nodes []*node) func() {
 	s.killTogether(nodes)
 	for _, n := range nodes {
 		if executor := s.executors[n]; executor != nil {
-			executor.LoseMounts(n.KillDeviceServer, s.disks[n].cutPower)
+			executor.CutPower(n.KillDeviceServer, s.disks[n].cutPower)
 		} else {
 			s.disks[n].cutPower()
 		}

@@ -221,9 +221,7 @@ func TestPowerLossDuringALiveRebaseLeavesOneGeneration(t *testing.T) {
 		expectedOwn += fmt.Sprintf("own%d\n", round)
 		volume := openVolume(t, executor)
 		require.NoError(t, os.WriteFile(crashPath, []byte(strconv.Itoa(step)), 0o600))
-		if _, err := executor.Client.Rebase(t.Context(), mount.Path, options); err == nil {
-			_, _ = executor.Client.GetStatus(t.Context(), mount.Path) // It waits for the steps that follow the reply, which may crash.
-		}
+		rebased, _ := executor.Client.Rebase(t.Context(), mount.Path, options) // After a crash it has generation 0.
 		require.NoError(t, errors.Join(executor.Node.Kill(t.Context()), os.RemoveAll(crashPath)))
 		cutPower(t, volume, step%2 == 0)
 		require.NoError(t, errors.Join(unix.Close(volume), unix.Unmount(mount.Path, unix.MNT_DETACH)))
@@ -233,6 +231,7 @@ func TestPowerLossDuringALiveRebaseLeavesOneGeneration(t *testing.T) {
 		status, err := executor.Client.GetStatus(t.Context(), mount.Path)
 		require.NoError(t, err)
 		require.Empty(t, status.Problem)
+		require.GreaterOrEqual(t, status.Generation, rebased.Generation, "step %d undid a rebase that returned", step)
 		require.Equal(t, []client.Change{{Path: "merged", Kind: "modified"}}, status.Changes, "step %d", step)
 		require.Equal(t, formatRound(int(status.Generation)-1)+expectedOwn, runShell(t, mount.Path, showRound+"; grep own merged"), "step %d", step)
 		t.Logf("step %d: generation %d of %d", step, status.Generation, round+1)

@@ -27,6 +27,8 @@ type Executor struct {
 	filesOnce sync.Once
 	// damageCount counts the faults that change the bytes under mounts, and lossCount those that also lose their changes.
 	damageCount, lossCount atomic.Int64
+	// powerLossCount counts those of the latter that keep what was on disk.
+	powerLossCount atomic.Int64
 	// spaceEpoch is odd while the disk is full.
 	spaceEpoch atomic.Int64
 	// deviceServerEpoch is odd while the device server is being killed.

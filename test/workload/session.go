@@ -88,10 +88,12 @@ type Session struct {
 	// isComplete says that the mount began complete, so that it does not depend on the device server. A rebase keeps that only with mustBeComplete.
 	mustBeComplete, isComplete         bool
 	damageCount, lossCount, spaceEpoch int64
-	deviceServerEpoch                  int64
+	deviceServerEpoch, powerLossCount  int64
 	edits                              []string
 	journalTail                        string
 	commitCount                        int
+	// isSaved says that a commit has succeeded since the last edit.
+	isSaved bool
 }
 
 func (s *Session) newOperation(kind history.Kind) *history.Operation {
@@ -125,7 +127,7 @@ func (s *Session) wasServerKilled() bool {
 // readFaultCounts starts the time from which the executor's faults explain the session's failures.
 func (s *Session) readFaultCounts() {
 	s.damageCount, s.lossCount, s.spaceEpoch = s.Executor.damageCount.Load(), s.Executor.lossCount.Load(), s.Executor.spaceEpoch.Load()
-	s.deviceServerEpoch = s.Executor.deviceServerEpoch.Load()
+	s.deviceServerEpoch, s.powerLossCount = s.Executor.deviceServerEpoch.Load(), s.Executor.powerLossCount.Load()
 }
 
 func (s *Session) wasDiskFull() bool {
@@ -220,7 +222,7 @@ func (s *Session) ApplyEdit(edit Edit) bool {
 	if s.isLost() {
 		return false
 	}
-	s.edits = append(s.edits, edit.Description)
+	s.edits, s.isSaved = append(s.edits, edit.Description), false
 	expected, actual := edit.Apply(s.reference), edit.Apply(s.path)
 	if getErrno(expected) != getErrno(actual) || (expected == nil) != (actual == nil) {
 		return s.reportFailure("edit", fmt.Errorf("a plain directory gives %v, and the mount gives %w", fmt.Sprint(expected), actual))
@@ -308,7 +310,7 @@ func (s *Session) Commit(ctx context.Context, options client.CommitOptions) (out
 	}
 	err := s.resolveCall(ctx, operation, s.isLost, commit)
 	if operation.Outcome == history.Succeeded {
-		operation.Generation, s.journalTail = result.Generation, ""
+		operation.Generation, s.journalTail, s.isSaved = result.Generation, "", true
 		// A repeat must return the same generation, with or without a request ID.
 		isRepeated := s.Random.IntN(8) == 0 && !s.isDamaged() && s.runCall(ctx, &history.Operation{}, commit) == nil
 		if isRepeated && result.Generation != operation.Generation && !s.isDamaged() {
@@ -373,6 +375,7 @@ func (s *Session) CheckUnmount(ctx context.Context) {
 
 // Close discards the mount, if there is one, and waits for an unreachable executor.
 func (s *Session) Close(ctx context.Context) {
+	s.checkSavedAfterPowerLoss(ctx)
 	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
 	s.removeOriginal(ctx)
 	s.removeMount(ctx)

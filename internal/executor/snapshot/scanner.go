@@ -42,6 +42,8 @@ type ScannerConfig struct {
 	// ProbeDirectory is where Watch tests the kernel. No run may see it, and its mount must be attached:
 	// before Linux 6.15, an overlay takes no layer from a detached mount, such as Root's. Without it Watch does nothing.
 	ProbeDirectory string
+	// Flusher is nil for an import.
+	Flusher *Flusher
 }
 
 // Scanner captures one directory, repeatedly.
@@ -135,6 +137,9 @@ func RetryWhileBusy(ctx context.Context, operation func() error) error {
 
 // Capture implements Mount.Capture.
 func (s *Scanner) Capture(ctx context.Context, options CaptureOptions) (capture *Capture, err error) {
+	if err := s.Flusher.CheckIntegrity(); err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer func() { hashedBytesTotal.Add(float64(s.hashedBytes.Swap(0))) }()

@@ -113,6 +113,8 @@ type Backend interface {
 type Mount interface {
 	// Capture returns the content that the mount had at one instant (I6), or busy.
 	Capture(ctx context.Context, options CaptureOptions) (*Capture, error)
+	// CheckIntegrity returns the error that every capture gives after the mount has lost a write. It may be called concurrently, and after Unmount.
+	CheckIntegrity() error
 	// OpenUpdater returns what changes the files in place, if Spec.IsUpdatable. The caller closes it before Unmount.
 	OpenUpdater() (*Updater, error)
 	// Unmount ends the mount, or returns busy while a process or sandbox uses it.

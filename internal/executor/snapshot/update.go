@@ -44,7 +44,7 @@ type UpdateSite struct {
 // An Updater changes the files of a published mount in place, so that a crash leaves all of the change or none.
 //
 // Stage writes the new files and a journal to a directory that the run cannot reach. Apply, while the run
-// is frozen, renames the journal and then moves the files into place. It syncs nothing, except where ordersRenames is false. Its invariants:
+// is frozen, renames the journal and then moves the files into place. It syncs nothing, except where OrdersMetadata is false. Its invariants:
 //
 //   - Nothing in the mount changes while the journal has stagedName, and the run does not continue before it has appliedName.
 //   - The journal is on the file system of the files, which persists renames in order, and after the staged data. So after
@@ -147,7 +147,7 @@ func (u *Updater) Apply() (isStarted bool, _ error) {
 	if err := unix.Renameat(u.directory, stagedName, u.directory, applyingName); err != nil {
 		return false, NewPathError("rename", stagedName, err)
 	}
-	if !u.ordersRenames() {
+	if !OrdersMetadata(u.directory) {
 		if err := u.Sync(); err != nil {
 			return true, err
 		}
@@ -158,15 +158,15 @@ func (u *Updater) Apply() (isStarted bool, _ error) {
 // zfsMagic is the type of a ZFS file system.
 const zfsMagic = 0x2fc12fc1
 
-// ordersRenames is false for a file system whose fsync persists one inode's changes without the earlier ones of other directories.
-func (u *Updater) ordersRenames() bool {
+// OrdersMetadata is false if the file system of descriptor can persist one inode's changes without the earlier ones of other directories.
+func OrdersMetadata(descriptor int) bool {
 	var status unix.Statfs_t
-	return unix.Fstatfs(u.directory, &status) == nil && !slices.Contains([]uint32{unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic}, uint32(status.Type))
+	return unix.Fstatfs(descriptor, &status) == nil && !slices.Contains([]uint32{unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic}, uint32(status.Type))
 }
 
 // markApplied renames the journal, so that its new name is persisted after the steps and before any later change of the run.
 func (u *Updater) markApplied() error {
-	isOrdered := u.ordersRenames()
+	isOrdered := OrdersMetadata(u.directory)
 	if !isOrdered {
 		if err := unix.Syncfs(u.directory); err != nil {
 			return os.NewSyscallError("syncfs", err)

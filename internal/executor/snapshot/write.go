@@ -156,10 +156,24 @@ func (w *writer) writeDirectory(parent int, name string, entry manifest.Entry) e
 	if w.onStaged != nil {
 		w.onStaged(directory)
 	}
-	if err := unix.Fchmod(directory, entry.Mode); err != nil || entry.ModifiedNanos == 0 {
-		return err
+	if err = unix.Fchmod(directory, entry.Mode); err == nil && entry.ModifiedNanos != 0 {
+		err = setModifiedTime(parent, name, entry)
 	}
-	return setModifiedTime(parent, name, entry)
+	var stat unix.Stat_t
+	if err == nil && w.scanner != nil && unix.Fstat(directory, &stat) == nil {
+		w.addVersion(newFileVersion(&stat), entry)
+	}
+	return err
+}
+
+// addVersion tells the scanner of a finished file or directory.
+func (w *writer) addVersion(version fileVersion, entry manifest.Entry) {
+	w.scanner.Flusher.skipVersion(version)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.maxChangedNanos = max(w.maxChangedNanos, version.changedNanos); entry.Kind == manifest.File {
+		w.scanner.cache[version] = cachedFile{chunks: entry.Chunks}
+	}
 }
 
 func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error {
@@ -204,12 +218,9 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 	if w.onStaged != nil {
 		w.onStaged(file)
 	}
-	if w.scanner == nil {
-		return nil
+	if w.scanner != nil {
+		w.addVersion(version, entry)
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.scanner.cache[version], w.maxChangedNanos = cachedFile{chunks: entry.Chunks}, max(w.maxChangedNanos, version.changedNanos)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -37,6 +38,28 @@ func (l *CommitState) checkForgottenCommits(ctx context.Context, changes changeL
 		if err := l.explainCommittedChanges(response.GetConflicts(), reasonForgottenCommit); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// CheckNoForgottenCommit fails if the mount has made a commit that l lacks. It asks storage once after a restart.
+// Storage refuses the commits of such a mount, but never sees a change that undoes the forgotten commit.
+func (l *CommitState) CheckNoForgottenCommit(ctx context.Context) error {
+	if !l.mayLackCommits {
+		return nil
+	}
+	if isActive, err := l.storage.QueryActive(ctx, format.StateVersion2); !isActive {
+		return err
+	}
+	response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, &pb.FindCommittedChangesRequest{
+		WorkspaceId: l.workspaceID.Bytes(), MountId: l.mountID.Bytes(), LastGeneration: max(l.state.GetLastGeneration(), l.record.GetGeneration()),
+	})
+	if err != nil && !apierror.HasCode(err, apierror.NotFound) { // A deleted workspace has no commits.
+		return err
+	}
+	if l.mayLackCommits = response.GetHasLaterCommit(); l.mayLackCommits {
+		return apierror.New(apierror.BaseExpired, "%q has made a commit that its executor has forgotten, as after a restart from an older data directory, "+
+			"so changes that undo it cannot be found: save the mount with `snapws commit --to-fork NAME`, or unmount it with --discard", l.record.GetDirectory())
 	}
 	return nil
 }

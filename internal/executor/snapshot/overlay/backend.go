@@ -91,6 +91,7 @@ type Backend struct {
 	layers     *layerCache
 	volumes    *volume.Pool
 	background background
+	flushers   snapshot.FlushGroup
 	// inherited has the overlays that were mounted at Open.
 	inherited map[id.Mount]kernelMount
 
@@ -321,6 +322,7 @@ func (b *Backend) RetireSegment(segmentPath string) { b.layers.retireSegment(seg
 func (b *Backend) Close() error {
 	close(b.closing)
 	b.evictor.Wait()
+	b.flushers.Close()
 	err := b.background.merges.Wait()
 	b.layers.evict(time.Now().Add(2 * idleTimeout))
 	b.namespaces.Purge()

@@ -25,6 +25,8 @@ type mount struct {
 	isReadOnly bool
 	sizeLimit  int64
 	base       snapshot.Base
+	// flusher is nil for a mount without an upper layer.
+	flusher *snapshot.Flusher
 
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
@@ -93,7 +95,11 @@ func (m *mount) attach(caller snapshot.Credentials, overlay, directory int) erro
 	}
 	defer unix.Close(mountPoint)
 	m.record.IsTargetCreated = m.record.IsTargetCreated || isCreated
-	if err = writeRecord(directory, m.record); err == nil {
+	if err = writeRecord(directory, m.record); err == nil && !m.isReadOnly && !snapshot.OrdersMetadata(directory) {
+		// The run's fsync would persist neither the record nor a volume's name.
+		err = os.NewSyscallError("fsync", unix.Fsync(directory))
+	}
+	if err == nil {
 		err = m.moveOnto(overlay, mountPoint, 0)
 	}
 	if err != nil && isCreated {
@@ -287,3 +293,6 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 	defer m.mutex.Unlock()
 	return snapshot.CaptureWhilePublished(ctx, m.scanner, options, m.checkPublished)
 }
+
+// CheckIntegrity implements snapshot.Mount.
+func (m *mount) CheckIntegrity() error { return m.flusher.CheckIntegrity() }

@@ -152,6 +152,7 @@ func (m *mount) releasePin(ended *volume.Volume) {
 
 // remove deletes the mount's files, and closes it.
 func (m *mount) remove() error {
+	m.flusher.Close() // Its descriptor would keep the volume from being reused.
 	if m.volume != nil {
 		m.volume.Detach()
 	}
@@ -162,6 +163,7 @@ func (m *mount) remove() error {
 }
 
 func (m *mount) close() {
+	m.flusher.Close()
 	m.releasePin(nil)
 	if m.upper >= 0 {
 		unix.Close(m.upper)

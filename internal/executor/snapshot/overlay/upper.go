@@ -91,7 +91,17 @@ func (m *mount) openUpper(spec snapshot.Spec) (err error) {
 	if m.upper, err = unix.Openat(parent, path, unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err != nil {
 		return os.NewSyscallError("open the upper directory", err)
 	}
-	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: m.backend.state.GetPath(m.id)})
+	directory := m.backend.state.GetPath(m.id)
+	if !m.isReadOnly {
+		config := snapshot.FlusherConfig{Root: m.upper, StateDirectory: directory}
+		if v := m.volume; v != nil {
+			config.OwnsFileSystem, config.WrapFlush = true, func(_ int, flush func() error) error { return v.GuardFlush(flush) }
+		}
+		if m.flusher, err = m.backend.flushers.OpenFlusher(config); err != nil {
+			return err
+		}
+	}
+	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: directory, Flusher: m.flusher})
 	return err
 }
 

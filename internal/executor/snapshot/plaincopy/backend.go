@@ -57,10 +57,11 @@ func getHiddenName(mountID id.Mount) string  { return ".snapws-hidden-" + mountI
 
 // Backend implements snapshot.Backend.
 type Backend struct {
-	state   *statedir.Directory
-	bootID  string
-	closing chan struct{}
-	syncs   sync.WaitGroup
+	state    *statedir.Directory
+	bootID   string
+	closing  chan struct{}
+	syncs    sync.WaitGroup
+	flushers snapshot.FlushGroup
 }
 
 // Open opens the backend and completes or undoes what a crash interrupted.
@@ -152,7 +153,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 }
 
 // Recover implements snapshot.Backend.
-func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
+func (b *Backend) Recover(ctx context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
 	stored, err := b.readRecord(spec.ID)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, statedir.NewUnknownMountError(spec.ID)
@@ -164,7 +165,7 @@ func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount
 	if err != nil {
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
-	if err := m.resume(spec); err != nil {
+	if err := m.resume(ctx, spec); err != nil {
 		m.close()
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
@@ -223,6 +224,7 @@ func (b *Backend) RetireSegment(string) {}
 func (b *Backend) Close() error {
 	close(b.closing)
 	b.syncs.Wait()
+	b.flushers.Close()
 	b.state.Close()
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -18,14 +17,12 @@ import (
 	"github.com/quillfern/snapws/internal/format/id"
 )
 
-// syncDelay spares the disk the copies of runs that end at once.
-const syncDelay = 3 * time.Second
-
 type mount struct {
 	backend *Backend
 	id      id.Mount
 
 	isReadOnly bool
+	flusher    *snapshot.Flusher
 
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
@@ -57,11 +54,14 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	}
 	if replaced == nil {
 		// Renaming replaces only an empty directory.
-		return m.rename(getScratchName(m.id), m.target.Name, 0)
+		if err := m.rename(getScratchName(m.id), m.target.Name, 0); err != nil || snapshot.OrdersMetadata(m.root) {
+			return err
+		}
+		return m.flusher.SyncFileSystem() // The run's fsync would not persist the rename, and recovery deletes a scratch directory.
 	}
 	// The changes may have been on disk in the replaced mount, so they must be in this one.
-	if err := unix.Syncfs(m.root); err != nil {
-		return os.NewSyscallError("syncfs", err)
+	if err := m.flusher.SyncFileSystem(); err != nil {
+		return err
 	}
 	m.record.UnsyncedBoot = ""
 	if err := errors.Join(m.syncBaseDirectories(), m.backend.writeRecord(m.id, m.record)); err != nil {
@@ -70,7 +70,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	return replaced.end(ctx, spec.CheckReplaced, func() error {
 		err := m.rename(getScratchName(m.id), m.target.Name, unix.RENAME_NOREPLACE)
 		if err == nil {
-			_ = unix.Syncfs(m.root) // The rename cannot be undone now, and should be on disk before the old copy is deleted.
+			_ = m.flusher.SyncFileSystem() // The rename cannot be undone now, and should be on disk before the old copy is deleted.
 		}
 		return err
 	})
@@ -151,12 +151,15 @@ func openDirectory(parent int, name string) (int, error) {
 
 func (m *mount) openRoot(name string, base snapshot.Base) (err error) {
 	if m.root, err = openDirectory(m.target.Parent, name); err == nil {
-		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.root, Base: base})
+		err = m.openFlusher()
+	}
+	if err == nil {
+		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.root, Base: base, Flusher: m.flusher})
 	}
 	return err
 }
 
-func (m *mount) resume(spec snapshot.Spec) error {
+func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 	m.isReadOnly = spec.ReadOnly
 	if m.hasName(getHiddenName(m.id)) {
 		if err := m.rename(getHiddenName(m.id), m.target.Name, unix.RENAME_NOREPLACE); err != nil {
@@ -174,47 +177,11 @@ func (m *mount) resume(spec snapshot.Spec) error {
 	} else if err != nil {
 		return err
 	}
-	return m.attachReadOnlyBind()
-}
-
-// startSync flushes the copy in the background. Until then, a power loss can
-// truncate files that the run never touched, which a capture would take for changes.
-func (m *mount) startSync() {
-	if m.record.UnsyncedBoot == "" {
-		return
-	}
-	ended := make(chan struct{})
-	m.ended = ended
-	m.backend.syncs.Go(func() {
-		select {
-		case <-ended:
-			return
-		case <-m.backend.closing:
-		case <-time.After(syncDelay):
-		}
-		if err := m.sync(); err != nil {
-			slog.Warn("cannot flush a mount", "mount", m.id, "error", err)
-		}
-	})
-}
-
-func (m *mount) sync() error {
-	m.mutex.Lock()
-	root, err := unix.FcntlInt(uintptr(m.root), unix.F_DUPFD_CLOEXEC, 0)
-	m.mutex.Unlock()
-	if err == nil {
-		err = errors.Join(unix.Syncfs(root), m.syncBaseDirectories())
-		unix.Close(root)
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.target == nil {
-		return nil
-	} else if err != nil {
+	m.checkFlushStamp()
+	if err := m.checkUnsyncedCopy(ctx); err != nil {
 		return err
 	}
-	m.record.UnsyncedBoot = ""
-	return m.backend.writeRecord(m.id, m.record)
+	return m.attachReadOnlyBind()
 }
 
 func (m *mount) hasName(name string) bool {
@@ -351,6 +318,7 @@ func (m *mount) restoreCovered() {
 }
 
 func (m *mount) close() {
+	m.flusher.Close()
 	if m.root >= 0 {
 		unix.Close(m.root)
 	}

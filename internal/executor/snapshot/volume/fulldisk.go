@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
 )
 
 // Another program can fill the disk faster than the shares shrink, or while this process is down. Three measures keep accepted writes then:
@@ -88,4 +90,14 @@ func (v *Volume) startFlush(usedBytes int64) {
 	} else {
 		_ = finish()
 	}
+}
+
+// GuardFlush calls flush, unless the disk is full. The volume's dirty data can wait for space, whereas a write that fails is lost.
+func (v *Volume) GuardFlush(flush func() error) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(v.pool.directory, &status); err == nil && int64(status.Bavail)*status.Bsize < emergencyBytes {
+		return apierror.New(apierror.NoSpace, "the file system of %q has %d free bytes, too few to write the mount's changes to it",
+			v.pool.directory, int64(status.Bavail)*status.Bsize)
+	}
+	return flush()
 }

@@ -1,0 +1,327 @@
+package snapshot
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/durable"
+)
+
+const (
+	// maxFlushedInodes is the number of dirty inodes above which their whole file system is synced instead.
+	maxFlushedInodes = 256
+	// maxSyncfsAge is how long fsync can stand in for syncfs, which alone reports the failed writeback of an inode that was evicted since.
+	maxSyncfsAge = 10 * time.Second
+	// dataLossName is the file in a mount's private directory that holds the cause of its data loss.
+	dataLossName = "data-loss"
+)
+
+// FlusherConfig describes the directory of a Flusher.
+type FlusherConfig struct {
+	// Root is the directory that the mount's Scanner walks.
+	Root int
+	// StateDirectory is the mount's private directory.
+	StateDirectory string
+	// OwnsFileSystem says that no other mount writes to the file system of Root, so that syncfs waits for no other data.
+	OwnsFileSystem bool
+	// WrapFlush, if set, is called with a descriptor of Root in place of each flush that has inodes to write.
+	WrapFlush func(root int, flush func() error) error
+}
+
+// A Flusher makes a mount's files durable, and remembers for good that the kernel has failed to write one.
+//
+// A mount's changes are its difference from the saved content. So content must be on disk before it is recorded as saved,
+// and a mount that has lost a write must not be captured: the next commit would take either loss for the run's edit.
+type Flusher struct {
+	config FlusherConfig
+	group  *FlushGroup
+	// root has been open since the mount began or was recovered, so its syncfs reports every writeback error since then, once.
+	root *os.File
+	// dataLoss is the cause of the loss, or nil. isRecorded says that dataLossName has it.
+	dataLoss   atomic.Pointer[string]
+	isRecorded atomic.Bool
+
+	// mutex guards the remaining fields. It also keeps a flush from succeeding before a concurrent one has stored its error.
+	mutex      sync.Mutex
+	flushed    map[inodeVersion]struct{}
+	syncfsTime time.Time
+}
+
+// An inodeVersion changes with the content and the metadata of a file, and with the entries of a directory.
+type inodeVersion struct {
+	inode        uint64
+	changedNanos int64
+}
+
+// A FlushGroup holds the open Flushers of a backend. Its zero value is empty.
+type FlushGroup struct {
+	mutex    sync.Mutex
+	flushers map[*Flusher]struct{}
+}
+
+// OpenFlusher returns the Flusher of a new or recovered mount. The caller closes it.
+func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
+	f := &Flusher{config: config, group: g, flushed: map[inodeVersion]struct{}{}, syncfsTime: time.Now()}
+	if cause, err := os.ReadFile(f.getDataLossPath()); err == nil {
+		f.dataLoss.Store(new(string(cause)))
+		f.isRecorded.Store(true)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	root, err := unix.FcntlInt(uintptr(config.Root), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	f.root = os.NewFile(uintptr(root), "flusher")
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.flushers == nil {
+		g.flushers = map[*Flusher]struct{}{}
+	}
+	g.flushers[f] = struct{}{}
+	return f, nil
+}
+
+func (g *FlushGroup) listFlushers() []*Flusher {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Collect(maps.Keys(g.flushers))
+}
+
+// Close records the writeback errors so far, and closes each Flusher.
+func (g *FlushGroup) Close() {
+	g.syncSharedFileSystems()
+	for _, f := range g.listFlushers() {
+		f.Close()
+	}
+}
+
+// syncSharedFileSystems lets each mount on a shared file system record the writeback errors so far. Once
+// any syncfs has reported an error, the kernel hides it from descriptors that are opened later, as by the next process.
+func (g *FlushGroup) syncSharedFileSystems() {
+	for _, f := range g.listFlushers() {
+		if !f.config.OwnsFileSystem {
+			f.mutex.Lock()
+			_ = f.syncFileSystem() // CheckIntegrity reports it.
+			f.mutex.Unlock()
+		}
+	}
+}
+
+// Close may be called more than once, on nil, and during a flush.
+func (f *Flusher) Close() {
+	if f == nil {
+		return
+	}
+	f.group.mutex.Lock()
+	delete(f.group.flushers, f)
+	f.group.mutex.Unlock()
+	f.root.Close()
+}
+
+func (f *Flusher) getDataLossPath() string {
+	return filepath.Join(f.config.StateDirectory, dataLossName)
+}
+
+// MarkDataLost makes CheckIntegrity fail from now on, also in later processes, and returns that error.
+func (f *Flusher) MarkDataLost(cause string) error {
+	f.dataLoss.CompareAndSwap(nil, &cause)
+	return f.CheckIntegrity()
+}
+
+// CheckIntegrity returns base_damaged if the mount has lost a write. f may be nil.
+func (f *Flusher) CheckIntegrity() error {
+	if f == nil || f.dataLoss.Load() == nil {
+		return nil
+	}
+	cause := *f.dataLoss.Load()
+	if !f.isRecorded.Load() { // The disk may have refused the earlier attempts.
+		err := durable.WriteFile(f.getDataLossPath(), []byte(cause), 0o600)
+		if f.isRecorded.Store(err == nil); err != nil {
+			slog.Error("cannot record that a mount has lost writes", "path", f.getDataLossPath(), "cause", cause, "error", err)
+		}
+	}
+	return apierror.New(apierror.BaseDamaged, "writes to the mount were lost (%s), so its damage cannot be told from the run's changes: "+
+		"copy what you can verify out of the mount, then discard it", cause)
+}
+
+// SyncFileSystem makes every write to the mount durable.
+func (f *Flusher) SyncFileSystem() error {
+	f.mutex.Lock()
+	err := f.syncFileSystem()
+	f.mutex.Unlock()
+	if f.dataLoss.Load() != nil {
+		f.group.syncSharedFileSystems()
+	}
+	return err
+}
+
+// syncFileSystem needs the mutex.
+func (f *Flusher) syncFileSystem() error {
+	startTime := time.Now()
+	err := f.useRoot(func(root int) error {
+		if err := unix.Syncfs(root); err != nil {
+			return f.MarkDataLost("syncfs: " + err.Error())
+		}
+		return f.CheckIntegrity()
+	})
+	f.syncfsTime = startTime
+	return err
+}
+
+// useRoot keeps the descriptor from being closed and reused during function.
+func (f *Flusher) useRoot(function func(root int) error) (err error) {
+	connection, controlErr := f.root.SyscallConn()
+	if controlErr == nil {
+		controlErr = connection.Control(func(root uintptr) { err = function(int(root)) })
+	}
+	return cmp.Or(controlErr, err)
+}
+
+// skipVersion exempts an inode that the backend has written from every flush. The backend calls SyncFileSystem instead.
+func (f *Flusher) skipVersion(version fileVersion) {
+	if f != nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.flushed[inodeVersion{version.inode, version.changedNanos}] = struct{}{}
+	}
+}
+
+// Flush returns once all that c saw, or a later change of it, is on disk. It must precede any record that c is saved.
+func (c *Capture) Flush(ctx context.Context) error {
+	f := c.scanner.Flusher
+	if f == nil {
+		return nil
+	}
+	result := make(chan error, 1)
+	go func() {
+		err := f.flushTree(c.root)
+		if f.dataLoss.Load() != nil {
+			f.group.syncSharedFileSystems()
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return apierror.New(apierror.Busy, "the call ended while the mount's changes were being written to its disk")
+	}
+}
+
+// A dirtyInode is a file or directory that no flush has covered in its captured version.
+type dirtyInode struct {
+	path string
+	node *node
+}
+
+func (f *Flusher) flushTree(root *node) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	var dirty []dirtyInode
+	inodeCount := f.listDirtyInodes(root, "", &dirty)
+	flush := func() error {
+		if f.config.OwnsFileSystem || len(dirty) > maxFlushedInodes || time.Since(f.syncfsTime) > maxSyncfsAge || !f.syncInodes(dirty) {
+			return f.syncFileSystem()
+		}
+		return nil
+	}
+	var err error
+	if len(dirty) > 0 && f.config.WrapFlush != nil {
+		err = f.useRoot(func(root int) error { return f.config.WrapFlush(root, flush) })
+	} else if len(dirty) > 0 {
+		err = flush()
+	}
+	if err = cmp.Or(err, f.CheckIntegrity()); err != nil {
+		return err
+	}
+	if len(f.flushed) > 2*inodeCount+maxFlushedInodes {
+		clear(f.flushed)
+		dirty = dirty[:0]
+		f.listDirtyInodes(root, "", &dirty)
+	}
+	for _, inode := range dirty {
+		// A write through a descriptor or mapping that was open during the capture can leave the version as it is.
+		if n := inode.node; n.version.changedNanos != 0 && (!n.hasLocalData() || n.isCached || n.isCacheable) {
+			f.flushed[inodeVersion{n.version.inode, n.version.changedNanos}] = struct{}{}
+		}
+	}
+	return nil
+}
+
+// listDirtyInodes appends those at and below n, whose parent is at parentPath, and returns the number of nodes.
+// A symbolic link or a whiteout is synced with its directory.
+func (f *Flusher) listDirtyInodes(n *node, parentPath string, dirty *[]dirtyInode) (nodeCount int) {
+	_, isFlushed := f.flushed[inodeVersion{n.version.inode, n.version.changedNanos}]
+	if n.kind != manifest.Directory && (n.kind != manifest.File || isFlushed) {
+		return 1
+	}
+	path := manifest.JoinPath(parentPath, n.name)
+	if !isFlushed {
+		*dirty = append(*dirty, dirtyInode{path, n})
+	}
+	for index := range n.children {
+		nodeCount += f.listDirtyInodes(&n.children[index], path, dirty)
+	}
+	return nodeCount + 1
+}
+
+// syncInodes calls fsync for each inode, concurrently, so that they share the file system's commits. It fails if one has left its path.
+func (f *Flusher) syncInodes(inodes []dirtyInode) (isSynced bool) {
+	return f.useRoot(func(root int) error {
+		var group errgroup.Group
+		group.SetLimit(maxWorkerCount)
+		for _, inode := range inodes {
+			group.Go(func() error {
+				descriptor, err := openAt(root, cmp.Or(inode.path, "."), fileFlags, unix.RESOLVE_NO_XDEV)
+				if err != nil {
+					return err
+				}
+				defer unix.Close(descriptor)
+				var stat unix.Stat_t
+				if err := unix.Fstat(descriptor, &stat); err != nil || stat.Ino != inode.node.version.inode || stat.Mode != inode.node.version.mode {
+					return changedError{inode.path}
+				}
+				if err := unix.Fsync(descriptor); err != nil {
+					return f.MarkDataLost(fmt.Sprintf("fsync of %q: %v", inode.path, err))
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	}) == nil
+}
+
+// FindCorruptBaseFile returns a file of a copy that has the base's modification time and other content, and has not changed since populatedNanos.
+func (s *Scanner) FindCorruptBaseFile(ctx context.Context, populatedNanos int64) (path string, _ error) {
+	capture, err := s.Capture(ctx, CaptureOptions{SinglePass: true})
+	if err != nil {
+		return "", err
+	}
+	defer capture.Close()
+	for before, after := range manifest.Diff(s.baseTree, capture.Tree) {
+		isRewritten := before.Kind == manifest.File && after.Kind == manifest.File && !slices.Equal(before.Chunks, after.Chunks)
+		if isRewritten && before.ModifiedNanos == after.ModifiedNanos && !gitindex.IsIndex(s.baseTree, before) &&
+			capture.root.findDescendant(after.Path).version.changedNanos <= populatedNanos {
+			return after.Path, nil
+		}
+	}
+	return "", nil
+}

@@ -1,0 +1,263 @@
+package fault
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// unlimitedOverlay is the overlay backend without volumes.
+const unlimitedOverlay = "unlimited"
+
+// diskFixture is a cluster whose first executor has its data directory and its mounts on a disk of its own.
+type diskFixture struct {
+	*testcluster.Cluster
+	t        *testing.T
+	executor *node
+	disk     *disk
+}
+
+func newDiskFixture(t *testing.T, variant, fileSystem string) *diskFixture {
+	testcluster.RequirePrivilege(t)
+	if _, err := exec.LookPath("mkfs." + fileSystem); err != nil {
+		t.Skip(err)
+	}
+	if types, _ := os.ReadFile("/proc/filesystems"); !bytes.Contains(types, []byte(fileSystem)) {
+		t.Skip("the kernel has not loaded " + fileSystem)
+	}
+	t.Parallel()
+	config := testcluster.Config{StorageCount: 1, Backend: variant}
+	if variant == unlimitedOverlay {
+		config.Backend, config.ExecutorFlags = testcluster.Overlay, []string{"--mount-size-limit=none"}
+	}
+	f := &diskFixture{Cluster: testcluster.Init(t, config), t: t}
+	f.executor = f.Executors[0]
+	f.disk = attachFormattedDisk(t, f.executor, "loop", func(image string) {
+		testcluster.RunTool(t, "truncate", "--size=1G", image)
+		testcluster.RunTool(t, "mkfs."+fileSystem, "-q", image)
+	})
+	f.StartAll()
+	source := f.NewDirectory()
+	f.runScript(source, "mkdir kept; echo old | tee kept/file edited deleted")
+	f.Create("ws", source)
+	return f
+}
+
+func runOnEachDisk(t *testing.T, test func(*diskFixture)) {
+	for _, variant := range []string{testcluster.Overlay, unlimitedOverlay, testcluster.Copy} {
+		for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
+			t.Run(variant+"-"+fileSystem, func(t *testing.T) { test(newDiskFixture(t, variant, fileSystem)) })
+		}
+	}
+}
+
+func (f *diskFixture) runScript(directory, script string) string {
+	return testcluster.RunTool(f.t, "sh", "-euc", `cd "$0"; `+script, directory)
+}
+
+func (f *diskFixture) mountOnDisk(name string) string {
+	mount, err := f.executor.Client.Mount(f.t.Context(), "ws", filepath.Join(f.disk.mountPoint, name), client.MountOptions{})
+	require.NoError(f.t, err)
+	return mount.Path
+}
+
+// cutPower skips the test on a kernel that cannot shut the file system down, such as Btrfs before Linux 6.19.
+func (f *diskFixture) cutPower() {
+	f.executor.Kill()
+	f.executor.KillDeviceServer()
+	if err := f.disk.shutDown(); errors.Is(err, unix.ENOTTY) {
+		f.t.Skip(err)
+	} else {
+		require.NoError(f.t, err)
+	}
+}
+
+func (f *diskFixture) reboot() {
+	f.disk.restorePower()
+	f.executor.Restart()
+}
+
+func (f *diskFixture) commit(path string) (client.CommitResult, error) {
+	return f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{})
+}
+
+// mountHead shows the newest generation on the executor that has no faults.
+func (f *diskFixture) mountHead() string {
+	return f.Mount(f.Executors[1], "ws", client.MountOptions{}).Path
+}
+
+func TestPowerLossKeepsTheFilesOfACommit(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.disk.syncFiles()
+		// The second script changes no content, but replaces an inode.
+		for _, script := range []string{"echo new >>edited; rm deleted; mkdir -p d/e; seq 9999 >d/e/added; ln -s edited link", "echo old >kept/new; mv kept/new kept/file"} {
+			f.runScript(path, script)
+			saved, err := f.commit(path)
+			require.NoError(f.t, err)
+			f.cutPower()
+			f.reboot()
+			result, err := f.commit(path)
+			require.NoError(f.t, err)
+			require.Equal(f.t, saved.Generation, result.Generation)
+			f.runScript(path, "diff -r . "+f.mountHead())
+		}
+	})
+}
+
+// Each run replaces one file by the next in every commit, and syncs nothing.
+func TestPowerLossUnderLoadUndoesNoCommit(t *testing.T) {
+	const runCount, minCommitCount = 4, 5
+	getContent := func(number int64) []byte { return bytes.Repeat(fmt.Appendln(nil, number), 5000) }
+	runOnEachDisk(t, func(f *diskFixture) {
+		var paths [runCount]string
+		var savedNumbers [runCount]atomic.Int64
+		for run := range paths {
+			paths[run] = f.mountOnDisk(fmt.Sprint("run", run))
+		}
+		f.disk.syncFiles()
+		getName := func(run int, number int64) string { return fmt.Sprintf("run%d-%d", run, number) }
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		defer f.executor.Kill()
+		for run, path := range paths {
+			runs.Go(func() {
+				for number := int64(1); os.WriteFile(filepath.Join(path, getName(run, number)), getContent(number), 0o644) == nil; number++ {
+					_ = os.Remove(filepath.Join(path, getName(run, number-2))) // The first two commits have no such file.
+					if _, err := f.commit(path); err != nil {
+						return
+					}
+					savedNumbers[run].Store(number)
+				}
+			})
+		}
+		for run := range paths {
+			testcluster.WaitUntil(f.t, "each run has committed", func() bool { return savedNumbers[run].Load() >= minCommitCount })
+		}
+		f.cutPower()
+		runs.Wait()
+		f.reboot()
+		for _, path := range paths {
+			// The files of the unacknowledged step may be incomplete.
+			if _, err := f.commit(path); !errors.Is(err, client.ErrBaseDamaged) || !strings.Contains(err.Error(), "incomplete") {
+				require.NoError(f.t, err)
+			}
+		}
+		head := f.mountHead()
+		for run := range paths {
+			number := savedNumbers[run].Load()
+			content, err := os.ReadFile(filepath.Join(head, getName(run, number)))
+			require.NoError(f.t, err)
+			require.True(f.t, bytes.Equal(getContent(number), content), "%s has %d bytes", getName(run, number), len(content))
+			require.NoFileExists(f.t, filepath.Join(head, getName(run, number-2)))
+		}
+	})
+}
+
+// The boot ID stays the same, as when a disk is detached and attached again.
+func TestCopyThatNeverReachedItsDiskCannotCommit(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	path := f.mountOnDisk("run")
+	f.runScript(f.disk.mountPoint, "touch other; sync other") // This commits the journal, which has the copy's inodes without their data.
+	f.cutPower()
+	f.reboot()
+	if result, err := f.commit(path); err == nil { // The background flush came first.
+		require.False(t, result.Changed)
+	} else {
+		require.ErrorIs(t, err, client.ErrBaseDamaged)
+	}
+}
+
+// The disk is a sparse image whose own file system is full for one writeback, like a thin volume.
+func TestFailedWritebackIsNeverCommitted(t *testing.T) {
+	for _, variant := range []string{unlimitedOverlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			thin := f.attachThinDisk()
+			mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
+			require.NoError(t, err)
+			thin.syncFiles()
+			f.runScript(mount.Path, "yes | head -c 40M >edited")
+			heal := f.disk.fillUp()
+			require.Error(t, exec.Command("sync", "--file-system", thin.mountPoint).Run())
+			heal()
+			// Another program has seen the error, and the kernel reports it to no later process.
+			for range 2 {
+				f.executor.Stop()
+				f.executor.Restart()
+				_, err = f.commit(mount.Path)
+				require.ErrorIs(t, err, client.ErrBaseDamaged)
+			}
+			mounts, err := f.executor.Client.ListMounts(t.Context())
+			require.NoError(t, err)
+			require.Contains(t, mounts[0].Problem, "writes to the mount were lost")
+			require.ErrorIs(t, f.executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseDamaged)
+			require.NoError(t, f.executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{Discard: true}))
+		})
+	}
+}
+
+// attachThinDisk moves the executor to a disk whose image is on f.disk. Its metadata is allocated, so only writes of data can fail.
+func (f *diskFixture) attachThinDisk() *disk {
+	f.executor.Stop()
+	thin := attachFormattedDisk(f.t, f.executor, "loop", func(image string) {
+		testcluster.RunTool(f.t, "mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0,nodiscard", image, "256M")
+		testcluster.RunTool(f.t, "fallocate", "--length=8M", image)
+	})
+	f.executor.Restart()
+	return thin
+}
+
+func TestCopyFromAnOlderDiskCannotCommit(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	older := &disk{t: t, image: f.NewPath(), mountPoint: f.NewDirectory(), mountOptions: "loop"}
+	testcluster.RunTool(t, "mkfs.ext4", "-q", older.image, "64M")
+	older.mountImage()
+	mount, err := f.executor.Client.Mount(t.Context(), "ws", older.mountPoint+"/run", client.MountOptions{})
+	require.NoError(t, err)
+	f.executor.Stop()
+	f.runScript(f.Directory, fmt.Sprintf("fsfreeze --freeze %[1]s; cp %[2]s %[2]s.old; fsfreeze --unfreeze %[1]s", older.mountPoint, older.image))
+	f.executor.Restart()
+	f.runScript(mount.Path, "rm deleted")
+	_, err = f.commit(mount.Path)
+	require.NoError(t, err)
+	f.executor.Stop()
+	older.image += ".old"
+	older.restorePower()
+	f.executor.Restart()
+	_, err = f.commit(mount.Path)
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+}
+
+func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy})
+	executor, backup := cluster.Executors[0], cluster.NewPath()
+	cluster.Create("ws", "")
+	mount := cluster.Mount(executor, "ws", client.MountOptions{})
+	executor.Stop()
+	executor.SaveDisk(backup)
+	executor.Restart()
+	require.NoError(t, os.WriteFile(mount.Path+"/added", nil, 0o644))
+	requireCommit(t, executor, mount)
+	executor.Wipe()
+	executor.RestoreDisk(backup)
+	executor.Restart()
+	require.NoError(t, os.Remove(mount.Path+"/added"))
+	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrBaseExpired)
+	require.ErrorIs(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseExpired)
+}
