@@ -41,13 +41,13 @@ var frozenSeconds = metrics.Factory.NewHistogram(prometheus.HistogramOpts{
 var errFreezeTimeout = errors.New("a process may be waiting for missing content or a device")
 
 // resolveCgroup validates the cgroup of a request, and returns its path without symbolic links, or nil.
-func resolveCgroup(request *pb.MountRequest, caller snapshot.Credentials) ([]byte, error) {
+func (s *service) resolveCgroup(request *pb.MountRequest, caller snapshot.Credentials) ([]byte, error) {
 	if len(request.GetCgroup()) == 0 {
 		return nil, nil
 	}
 	path, err := cleanDirectory(request.GetCgroup())
 	if err == nil {
-		path, err = snapshot.ResolvePath(path, caller)
+		path, err = snapshot.ResolvePath(path, caller, s.mounts.findOwningMount)
 	}
 	var group *cgroup.Cgroup
 	if err == nil {

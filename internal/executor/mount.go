@@ -74,7 +74,7 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 		return nil, err
 	}
 	caller := getCaller(ctx)
-	if directory, err = snapshot.ResolvePath(directory, caller); err != nil {
+	if directory, err = snapshot.ResolvePath(directory, caller, s.mounts.findOwningMount); err != nil {
 		return nil, err
 	}
 	if manifest.IsWithin(directory, s.dataDirectory) {
@@ -97,7 +97,7 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 	if err != nil {
 		return nil, err
 	}
-	cgroupPath, err := resolveCgroup(request, caller)
+	cgroupPath, err := s.resolveCgroup(request, caller)
 	if err != nil {
 		return nil, err
 	}

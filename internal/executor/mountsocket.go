@@ -73,7 +73,7 @@ func (s *service) resolveSocketPath(requested []byte, mountDirectory string, cal
 	if err != nil {
 		return nil, fmt.Errorf("mount socket: %w", err)
 	}
-	if socketPath, err = snapshot.ResolvePath(socketPath, caller); err != nil {
+	if socketPath, err = snapshot.ResolvePath(socketPath, caller, s.mounts.findOwningMount); err != nil {
 		return nil, err
 	}
 	s.mounts.mutex.Lock()

@@ -14,7 +14,7 @@ import (
 func (s *service) newSourceCapture(path []byte) (writeback.CaptureFunc, error) {
 	directory, err := cleanDirectory(path)
 	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		return snapshot.CaptureDirectory(ctx, directory, getCaller(ctx))
+		return snapshot.CaptureDirectory(ctx, directory, getCaller(ctx), s.mounts.findOwningMount)
 	}), err
 }
 

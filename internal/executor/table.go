@@ -218,6 +218,21 @@ func (t *mountTable) findOuter(directory string) string {
 	return ""
 }
 
+// findOwningMount implements snapshot.MountFinder. It knows a mount that has no snapshot by its path alone.
+func (t *mountTable) findOwningMount(directories []snapshot.PathDirectory) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, m := range t.mounts {
+		status := m.status.Load()
+		for _, directory := range directories {
+			if directory.Path == m.directory || status != nil && status.snapshot != nil && status.snapshot.OwnsDirectory(directory.ID) {
+				return m.directory
+			}
+		}
+	}
+	return ""
+}
+
 // find returns the mount at a client's directory, not acquired.
 func (t *mountTable) find(clientDirectory []byte, caller snapshot.Credentials) (*mount, error) {
 	directory, err := cleanDirectory(clientDirectory)
@@ -227,7 +242,7 @@ func (t *mountTable) find(clientDirectory []byte, caller snapshot.Credentials) (
 	if m := t.get(directory); m != nil {
 		return m, nil
 	}
-	if directory, err = snapshot.ResolvePath(directory, caller); err != nil {
+	if directory, err = snapshot.ResolvePath(directory, caller, t.findOwningMount); err != nil {
 		return nil, err
 	}
 	if m := t.get(directory); m != nil {

@@ -59,6 +59,9 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 			return err
 		}
 		defer unix.Close(file)
+		if err := c.scanner.checkReadable(file, entry.Path); err != nil {
+			return err
+		}
 		return readChunkAt(file, index, data)
 	})
 	errno, _ := errors.AsType[unix.Errno](err)

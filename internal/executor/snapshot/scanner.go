@@ -42,6 +42,8 @@ type ScannerConfig struct {
 	// ProbeDirectory is where Watch tests the kernel. No run may see it, and its mount must be attached:
 	// before Linux 6.15, an overlay takes no layer from a detached mount, such as Root's. Without it Watch does nothing.
 	ProbeDirectory string
+	// Owner is that of a copy. The Scanner reads no foreign entry that Owner may not.
+	Owner Credentials
 	// Flusher is nil for an import.
 	Flusher *Flusher
 }
@@ -105,8 +107,8 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 
 // CaptureDirectory captures the directory that the caller sees at an absolute path, with the caller's permissions.
 // Files that are open for writing are captured as they are.
-func CaptureDirectory(ctx context.Context, directory string, caller Credentials) (*Capture, error) {
-	root, err := caller.OpenDirectory(directory, directoryFlags)
+func CaptureDirectory(ctx context.Context, directory string, caller Credentials, findMount MountFinder) (*Capture, error) {
+	root, err := caller.openSource(directory, findMount)
 	if err != nil {
 		return nil, err
 	}

@@ -115,6 +115,8 @@ type Mount interface {
 	Capture(ctx context.Context, options CaptureOptions) (*Capture, error)
 	// CheckIntegrity returns the error that every capture gives after the mount has lost a write. It may be called concurrently, and after Unmount.
 	CheckIntegrity() error
+	// OwnsDirectory reports whether a directory is the mount's root, or is known to lie below it. It may be called concurrently, and after Unmount.
+	OwnsDirectory(directory FileID) bool
 	// OpenUpdater returns what changes the files in place, if Spec.IsUpdatable. The caller closes it before Unmount.
 	OpenUpdater() (*Updater, error)
 	// Unmount ends the mount, or returns busy while a process or sandbox uses it.

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -10,28 +9,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 )
-
-// ResolvePath resolves the symbolic links in an absolute path, whose last names need not exist.
-// The result is later opened without following links, so one that appears in between is an error.
-func ResolvePath(path string, caller Credentials) (string, error) {
-	if !filepath.IsAbs(path) {
-		return "", apierror.New(apierror.InvalidArgument, "path %q is not absolute", path)
-	}
-	var resolved string
-	err := caller.run(func() (err error) {
-		for existing, missing := filepath.Clean(path), ""; ; {
-			if resolved, err = filepath.EvalSymlinks(existing); !errors.Is(err, fs.ErrNotExist) {
-				resolved = filepath.Join(resolved, missing)
-				return err
-			}
-			existing, missing = filepath.Dir(existing), filepath.Join(filepath.Base(existing), missing)
-		}
-	})
-	if err != nil {
-		return "", NewPathError("resolve", path, err)
-	}
-	return resolved, nil
-}
 
 // Target is the path of a mount, held by its parent so that later changes to the path have no effect.
 type Target struct {

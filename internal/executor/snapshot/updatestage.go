@@ -75,6 +75,9 @@ func (u *Updater) Stage(ctx context.Context, update Update) (*pb.UpdateJournal, 
 	s.layer, _ = NewLayer(s.From, s.To)
 	s.addDirectory(manifest.Entry{Kind: manifest.Directory, Mode: root.Mode & manifest.ModeMask})
 	u.journal = &pb.UpdateJournal{Steps: s.steps}
+	if err := s.Capture.checkStepsPermitted(s.steps); err != nil {
+		return nil, err
+	}
 	if err := u.setExemptBytes(s.ExemptBytes + s.stagedBytes + u.getWorkingBytes()); err != nil {
 		return nil, err
 	}

@@ -36,6 +36,7 @@ type node struct {
 	isCacheable bool
 	// hasSeveralLinks is never set for a directory.
 	hasSeveralLinks bool
+	isForeign       bool
 	attributes      unsavedAttributes
 	// watch is set by Scanner.Watch. Later passes copy the node, and share its descendants, while it is valid.
 	watch *watch
@@ -133,6 +134,7 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 		return manifest.ValidatePath(path)
 	}
 	n.version, n.hasSeveralLinks = newFileVersion(&stat), stat.Nlink > 1 && fileType != unix.S_IFDIR
+	n.isForeign = w.isForeign(&stat)
 	if previous != nil && previous.watch.isValid() && previous.version == n.version {
 		w.reuseNode(n, previous)
 		return nil
@@ -154,10 +156,10 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 	switch fileType {
 	case unix.S_IFDIR:
 		n.kind = manifest.Directory
-		return w.withOpenNode(parent, name, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n, previous) })
+		return w.withOpenNode(parent, name, path, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n, previous) })
 	case unix.S_IFREG:
 		n.kind = manifest.File
-		return w.withOpenNode(parent, name, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, path, n) })
+		return w.withOpenNode(parent, name, path, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, path, n) })
 	case unix.S_IFLNK:
 		n.kind = manifest.Symlink
 		return readLink(parent, name, n)
@@ -175,7 +177,7 @@ func readLink(parent int, name string, n *node) error {
 }
 
 // withOpenNode calls function with a descriptor of n.
-func (w *walker) withOpenNode(parent int, name string, n *node, flags int, permission uint32, function func(descriptor int) error) (err error) {
+func (w *walker) withOpenNode(parent int, name, path string, n *node, flags int, permission uint32, function func(descriptor int) error) (err error) {
 	var descriptor int
 	if w.mayChangeModes && n.version.mode&permission != permission {
 		var restoreMode func() error
@@ -193,6 +195,9 @@ func (w *walker) withOpenNode(parent int, name string, n *node, flags int, permi
 		return err
 	}
 	defer unix.Close(descriptor)
+	if err := w.checkReadable(descriptor, path); err != nil {
+		return err
+	}
 	return function(descriptor)
 }
 

@@ -186,7 +186,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	for b.Loop() {
 		times.measure("import", func() {
-			capture, err := snapshot.CaptureDirectory(b.Context(), source, snapshot.Credentials{})
+			capture, err := snapshot.CaptureDirectory(b.Context(), source, snapshot.Credentials{}, findNoMount)
 			require.NoError(b, err)
 			capture.Close()
 		})

@@ -237,7 +237,7 @@ func (f *fixture) deriveBase(previous *testBase, capture *snapshot.Capture) *tes
 }
 
 func (f *fixture) importBase(directory string) *testBase {
-	capture, err := snapshot.CaptureDirectory(f.Context(), directory, snapshot.Credentials{})
+	capture, err := snapshot.CaptureDirectory(f.Context(), directory, snapshot.Credentials{}, findNoMount)
 	require.NoError(f, err)
 	defer capture.Close()
 	return f.deriveBase(nil, capture)
@@ -421,3 +421,5 @@ func writeFile(path, content string) error {
 	}
 	return os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000, 1))
 }
+
+func findNoMount([]snapshot.PathDirectory) string { return "" }

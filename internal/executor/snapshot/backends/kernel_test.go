@@ -120,7 +120,7 @@ func TestImportRefusesProcLinks(t *testing.T) {
 	if os.Geteuid() == 0 {
 		caller = snapshot.Credentials{UID: otherUser, GID: otherUser}
 	}
-	_, err = snapshot.CaptureDirectory(t.Context(), snapshot.GetDescriptorPath(int(inner.Fd())), caller)
+	_, err = snapshot.CaptureDirectory(t.Context(), snapshot.GetDescriptorPath(int(inner.Fd())), caller, findNoMount)
 	f.requireCode(err, apierror.InvalidArgument)
 
 	link := f.createSource("mkdir real; echo 1 >real/file; ln -s real link") + "/link"

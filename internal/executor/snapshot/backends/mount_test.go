@@ -206,13 +206,13 @@ func TestImportUsesTheCallersPermissions(t *testing.T) {
 	f := newFixture(t, variantCopy)
 	caller := snapshot.Credentials{UID: otherUser, GID: otherUser}
 	source := f.createSource("chmod 755 .; for i in $(seq 40); do mkdir $i; echo $i >$i/file; done")
-	capture, err := snapshot.CaptureDirectory(t.Context(), source, caller)
+	capture, err := snapshot.CaptureDirectory(t.Context(), source, caller, findNoMount)
 	require.NoError(t, err)
 	defer capture.Close()
 	f.runScript(source, "chmod 600 33/file")
 	_, err = capture.ReadChunk(t.Context(), capture.Tree.Get("33/file"), 0, nil)
 	f.requireCode(err, apierror.PermissionDenied)
-	_, err = snapshot.CaptureDirectory(t.Context(), source, caller)
+	_, err = snapshot.CaptureDirectory(t.Context(), source, caller, findNoMount)
 	f.requireCode(err, apierror.PermissionDenied)
 	require.ErrorContains(t, err, `"33/file"`)
 }

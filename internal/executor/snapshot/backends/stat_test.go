@@ -150,7 +150,7 @@ func TestFlattenedPathsAreListed(t *testing.T) {
 			require.Equal(f, chunk.Split([]byte("1\n")), capture.Tree.Get("link").Chunks)
 		}
 		f.runScript(source, script)
-		capture, err := snapshot.CaptureDirectory(f.Context(), source, snapshot.Credentials{})
+		capture, err := snapshot.CaptureDirectory(f.Context(), source, snapshot.Credentials{}, findNoMount)
 		require.NoError(f, err)
 		defer capture.Close()
 		require.Equal(f, expected, capture.Skipped)

@@ -296,3 +296,6 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 
 // CheckIntegrity implements snapshot.Mount.
 func (m *mount) CheckIntegrity() error { return m.flusher.CheckIntegrity() }
+
+// OwnsDirectory implements snapshot.Mount. The device is set before the mount is returned.
+func (m *mount) OwnsDirectory(directory snapshot.FileID) bool { return directory.Device == m.device }

@@ -53,6 +53,7 @@ type ownership struct {
 }
 
 func getScratchName(mountID id.Mount) string { return ".snapws-scratch-" + mountID.String() }
+func getKeptName(mountID id.Mount) string    { return ".snapws-kept-" + mountID.String() }
 func getHiddenName(mountID id.Mount) string  { return ".snapws-hidden-" + mountID.String() }
 
 // Backend implements snapshot.Backend.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ type mount struct {
 
 	isReadOnly bool
 	flusher    *snapshot.Flusher
+	rootID     snapshot.FileID
 
 	// mutex guards the remaining fields.
 	mutex  sync.Mutex
@@ -101,7 +103,7 @@ func (m *mount) claimTarget(caller snapshot.Credentials) error {
 func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 	err := unix.Mkdirat(m.target.Parent, getScratchName(m.id), 0o700)
 	if err == nil {
-		err = m.openRoot(getScratchName(m.id), spec.Base)
+		err = m.openRoot(getScratchName(m.id), spec)
 	}
 	var stat unix.Stat_t
 	if err == nil {
@@ -149,12 +151,14 @@ func openDirectory(parent int, name string) (int, error) {
 	return unix.Openat(parent, name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 }
 
-func (m *mount) openRoot(name string, base snapshot.Base) (err error) {
+func (m *mount) openRoot(name string, spec snapshot.Spec) (err error) {
+	var stat unix.Stat_t
 	if m.root, err = openDirectory(m.target.Parent, name); err == nil {
-		err = m.openFlusher()
+		err = errors.Join(unix.Fstat(m.root, &stat), m.openFlusher())
 	}
 	if err == nil {
-		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.root, Base: base, Flusher: m.flusher})
+		m.rootID = snapshot.FileID{Device: stat.Dev, Inode: stat.Ino}
+		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher})
 	}
 	return err
 }
@@ -171,7 +175,7 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 			"copy what you need out of the directory, then discard the mount")
 	}
 	m.loadBaseDirectories()
-	err := m.openRoot(m.target.Name, spec.Base)
+	err := m.openRoot(m.target.Name, spec)
 	if identity, _ := snapshot.GetIdentity(m.root, ""); errors.Is(err, unix.ENOENT) || err == nil && identity != m.record.Identity {
 		return m.target.NewMissingError()
 	} else if err != nil {
@@ -237,6 +241,9 @@ func (m *mount) Capture(ctx context.Context, options snapshot.CaptureOptions) (*
 	return capture, err
 }
 
+// OwnsDirectory implements snapshot.Mount.
+func (m *mount) OwnsDirectory(directory snapshot.FileID) bool { return directory == m.rootID }
+
 // Unmount implements snapshot.Mount.
 func (m *mount) Unmount(ctx context.Context, check func(*snapshot.Capture) error) error {
 	return m.end(ctx, check, nil)
@@ -282,23 +289,51 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 func (m *mount) remove() error {
 	defer m.close()
 	scratchName := getScratchName(m.id)
+	wasPublished := false
 	for _, name := range []string{getHiddenName(m.id), m.target.Name} {
 		if m.hasName(name) {
 			if err := m.rename(name, scratchName, 0); err != nil {
 				return err
 			}
-			m.restoreCovered()
+			wasPublished = true
 		}
 	}
-	if m.hasName(scratchName) && m.backend.state.MoveToTrash(m.target.Parent, scratchName) != nil {
-		if err := snapshot.RemoveTree(m.target.Parent, scratchName); err != nil {
-			return snapshot.NewPathError("delete the copy beside", m.target.Path, err)
-		}
+	var err error
+	if m.hasName(scratchName) {
+		err = m.removeScratch()
+	}
+	if wasPublished {
+		m.restoreCovered()
+	}
+	if err != nil {
+		return snapshot.NewPathError("delete the copy beside", m.target.Path, err)
 	}
 	if err := snapshot.RemoveTree(m.target.Parent, getUpdateName(m.id)); err != nil {
 		slog.Warn("cannot delete the journal of a live rebase", "mount", m.id, "error", err)
 	}
 	return m.backend.state.Remove(m.id)
+}
+
+// removeScratch deletes the directory. What its owner may not delete stays at the target, or beside it if that is taken.
+func (m *mount) removeScratch() error {
+	parent, name := m.target.Parent, getScratchName(m.id)
+	if !snapshot.HasRestrictedOwner(parent, name) {
+		if m.backend.state.MoveToTrash(parent, name) == nil {
+			return nil
+		}
+		return snapshot.RemoveTree(parent, name)
+	}
+	err := snapshot.RemoveTreeAsOwner(parent, name)
+	if !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	for _, keptName := range []string{m.target.Name, getKeptName(m.id)} {
+		if unix.Renameat2(parent, name, parent, keptName, unix.RENAME_NOREPLACE) == nil {
+			slog.Warn("an ended mount has files that its owner may not delete, which are kept", "path", filepath.Join(filepath.Dir(m.target.Path), keptName))
+			return nil
+		}
+	}
+	return err
 }
 
 // restoreCovered puts back the empty directory that the mount replaced, as far as this process may.

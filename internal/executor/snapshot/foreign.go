@@ -1,0 +1,103 @@
+package snapshot
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A copy shares its file system with other users' files, and a run can rename or link those into it without any permission on them.
+// Such an entry is foreign. A root executor reads, changes and deletes it only as far as the mount's owner may.
+
+// GetOwner returns the credentials of the mount's run, as far as they are known.
+func (s Spec) GetOwner() Credentials {
+	owner := Credentials{UID: s.UID, GID: s.GID}
+	if s.Caller.UID == s.UID {
+		owner.Groups = s.Caller.Groups
+	}
+	return owner
+}
+
+// isRestricted reports whether this process has more permissions than c.
+func (c Credentials) isRestricted() bool { return c.UID != 0 && os.Geteuid() == 0 }
+
+func (s *Scanner) isForeign(stat *unix.Stat_t) bool {
+	return stat.Uid != s.Owner.UID && s.Owner.isRestricted()
+}
+
+// checkReadable returns permission_denied if descriptor is open on a foreign file or directory that the mount's owner may not read.
+func (s *Scanner) checkReadable(descriptor int, path string) error {
+	if !s.Owner.isRestricted() {
+		return nil
+	}
+	var stat unix.Stat_t
+	if err := unix.Fstat(descriptor, &stat); err != nil || !s.isForeign(&stat) {
+		return err
+	}
+	mode := uint32(unix.R_OK)
+	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
+		mode |= unix.X_OK
+	}
+	if s.Owner.run(func() error { return unix.Faccessat2(descriptor, "", mode, unix.AT_EMPTY_PATH|unix.AT_EACCESS) }) != nil {
+		return apierror.New(apierror.PermissionDenied, "%q belongs to user %d, and the mount's owner, user %d, may not read it: remove it, or change its owner",
+			path, stat.Uid, s.Owner.UID)
+	}
+	return nil
+}
+
+// hasForeignDirectory reports whether n or a descendant is one.
+func (n *node) hasForeignDirectory() bool {
+	return n.isForeign && n.kind == manifest.Directory || slices.ContainsFunc(n.children, func(child node) bool { return child.hasForeignDirectory() })
+}
+
+// checkStepsPermitted refuses a live rebase that would write in a foreign directory, delete one, or change the metadata of a foreign entry.
+func (c *Capture) checkStepsPermitted(steps []*pb.UpdateStep) error {
+	for _, step := range steps {
+		path, n, isRefused := string(step.GetEntry().GetPath()), c.root, false
+		for name := range strings.SplitSeq(path, "/") {
+			if n != nil && name != "" {
+				isRefused, n = isRefused || n.isForeign, n.findChild(name)
+			}
+		}
+		if isKept := step.GetStagedName() == "" && step.GetEntry().GetKind() != pb.EntryKind_ENTRY_KIND_ABSENT; n != nil && isKept {
+			isRefused = isRefused || n.isForeign
+		} else if n != nil {
+			isRefused = isRefused || n.hasForeignDirectory()
+		}
+		if isRefused {
+			return apierror.New(apierror.PermissionDenied, "the live rebase must change %q, which would change files of another user than the mount's owner: "+
+				"change their owner, or rebase without --live", path)
+		}
+	}
+	return nil
+}
+
+// HasRestrictedOwner reports whether the directory at name has an owner with fewer permissions than this process.
+func HasRestrictedOwner(parent int, name string) bool {
+	var stat unix.Stat_t
+	return unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil || Credentials{UID: stat.Uid}.isRestricted()
+}
+
+// RemoveTreeAsOwner is RemoveTree for a directory, whose descendants it removes with the permissions of that directory's owner.
+func RemoveTreeAsOwner(parent int, name string) error {
+	directory, err := openAt(parent, name, directoryFlags, unix.RESOLVE_NO_XDEV)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	var stat unix.Stat_t
+	if err := errors.Join(unix.Fstat(directory, &stat), unix.Fchmod(directory, 0o700)); err != nil {
+		return err
+	}
+	if err := (Credentials{UID: stat.Uid, GID: stat.Gid}).run(func() error { return removeChildren(directory, ".") }); err != nil {
+		return err
+	}
+	return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+}

@@ -1,0 +1,18 @@
+# A run made the root executor read, delete or follow what the run may not
+
+**Found by** an independent tester (a model).
+
+**Symptom.** On the copy backend, a run with `--owner` moved a directory that held root's private files into its mount. `commit` saved them, and `unmount` deleted them.
+On both backends, `create --from MOUNT/output` and `mount WS MOUNT/deps` followed the run's symbolic links to any directory that the caller could use.
+
+**Cause.** A rename needs no permission on what it moves, and the executor scanned and deleted a copy as root. Callers' paths were resolved before they were compared with the mounts.
+
+**Fix.** `snapshot/foreign.go` checks each entry of another owner against the mount's owner, on the open descriptor. A copy is deleted with its owner's credentials, and what remains is kept.
+A live rebase, which had the same fault, refuses to change such entries. `snapshot/pathwalk.go` resolves one name at a time, and refuses a link below a mount's root, which it knows by device and inode in any namespace.
+
+**Cost.** Not measured. A copy with another owner is deleted before `unmount` returns. Directories that root creates in such a copy stay behind if they have entries,
+and files that its owner cannot read block the commit. A mount's path can no longer lead through a link in `/proc`.
+
+**Not covered.** Links inside another executor's mount, or below a bind mount of a copy's subdirectory.
+
+**Tests.** `TestCopyHasOnlyThePermissionsOfItsOwner` and `TestLinkInsideAMountIsNotFollowed` in `test/isolation`.

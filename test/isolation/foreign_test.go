@@ -1,0 +1,64 @@
+package isolation
+
+import (
+	"testing"
+
+	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// moveForeignDirectory lets the run move a directory of root into its mount.
+const moveForeignDirectory = `mkdir -p home/project/foreign; echo secret >home/project/foreign/file; chown 54321 home home/project
+snapws create $WS; snapws mount $WS run --owner 54321:54321 $FLAGS; $AS_USER mv home/project run
+`
+
+func TestCopyHasOnlyThePermissionsOfItsOwner(t *testing.T) {
+	testcluster.RequirePrivilege(t)
+	runSubtests(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Copy}, map[string]func(*testing.T, *fixture){
+		"read": func(_ *testing.T, f *fixture) {
+			f.runScript("FLAGS=; " + moveForeignDirectory + `for denied in foreign foreign/file; do
+					chmod go= run/project/$denied
+					for command in commit checkpoint rebase unmount; do snapws --json $command run | grep permission_denied; done
+					chmod a+rX run/project/$denied
+				done
+				snapws commit run`)
+		},
+		"unmount": func(_ *testing.T, f *fixture) {
+			f.runScript("FLAGS=; " + moveForeignDirectory + `$AS_USER sh -c 'mkdir run/own; touch run/own/file; chmod 0 run/own'; touch run/deletable
+				snapws unmount run --discard
+				test "$(find run -type f)" = run/project/foreign/file; test ! -e run/own`)
+		},
+		"rebase": func(_ *testing.T, f *fixture) {
+			f.runScript("FLAGS=; " + moveForeignDirectory + `snapws rebase run; grep secret run/project/foreign/file .snapws-kept-*/project/foreign/file`)
+		},
+		"live rebase": func(t *testing.T, f *fixture) {
+			f.runScript("FLAGS='--cgroup " + testcluster.NewCgroup(t, cgroup.AnyVersion).Path + "'; " + moveForeignDirectory + `snapws commit run
+				for change in 'echo other >project/foreign/file' 'rm -r project'; do
+					snapws run $WS -- sh -c "$change"
+					snapws --json rebase run --live | grep permission_denied
+					grep secret run/project/foreign/file
+				done`)
+		},
+	})
+}
+
+func TestLinkInsideAMountIsNotFollowed(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newFixture(t, testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: backend}))
+		script := `snapws create $WS; snapws mount $WS run; snapws mount $WS other; mkdir private empty run/d; touch private/file
+			ln -s $TOP/private run/d/output; ln -s $TOP/empty run/deps; ln -s ../other run/neighbor; ln -s run alias
+			refuses() { snapws --json "$@" | grep 'symbolic link inside the mount'; }
+			for root in run alias; do
+				refuses create new --from $root/d/output
+				refuses mount $WS $root/deps
+				refuses mount $WS third --mount-socket $root/deps/socket
+				refuses unmount $root/neighbor --discard
+			done
+			snapws create plain --from alias/d; snapws status alias
+			`
+		if testcluster.HasPrivilege() {
+			script += `unshare --mount sh -ec 'mount --bind run empty; snapws --json create new --from empty/d/output' | grep 'symbolic link inside the mount'`
+		}
+		f.runScript(script)
+	})
+}
