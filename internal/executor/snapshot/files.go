@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -109,7 +110,7 @@ func removeChildren(parent int, name string) error {
 		_ = unix.Fchmod(directory, 0o700) // If the permission was needed, the removal reports it.
 	}
 	for _, child := range names {
-		err = errors.Join(err, RemoveTree(directory, child))
+		err = cmp.Or(err, RemoveTree(directory, child))
 	}
 	return err
 }

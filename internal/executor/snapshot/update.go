@@ -61,7 +61,12 @@ type Updater struct {
 	stageName string
 	// stagedBytes is what the staged files need beyond the journal's exempt bytes, while the files that they replace exist.
 	stagedBytes int64
+	// An overlay deletes a directory by copying up each of its subdirectories, and giving each entry a whiteout. That takes these bytes and inodes.
+	deletionBytes, deletionInodeCount int64
 }
+
+// unlimitedBytes lifts a mount's size limit while its run is frozen.
+const unlimitedBytes = 1 << 50
 
 // NewUpdater takes over the descriptors of site, also if it returns openErr, the error of opening them.
 func NewUpdater(site UpdateSite, openErr error) (*Updater, error) {
@@ -181,10 +186,11 @@ func (u *Updater) markApplied() error {
 // checkFreeSpace makes it unlikely that a step fails for lack of space: each may need a directory's copy or a whiteout.
 func (u *Updater) checkFreeSpace() error {
 	var status unix.Statfs_t
-	if err := errors.Join(u.setExemptBytes(u.journal.GetBase().GetExemptBytes()+u.getWorkingBytes()), unix.Fstatfs(u.directory, &status)); err != nil {
+	if err := errors.Join(u.setExemptBytes(unlimitedBytes), unix.Fstatfs(u.directory, &status)); err != nil {
 		return err
 	}
-	if status.Files > 0 && status.Ffree < uint64(u.countTouchedPaths()) || int64(status.Bavail)*status.Bsize < blockSize*int64(u.countTouchedPaths()) {
+	inodeCount := int64(u.countTouchedPaths()) + u.deletionInodeCount
+	if status.Files > 0 && status.Ffree < uint64(inodeCount) || int64(status.Bavail)*status.Bsize < blockSize*inodeCount+u.deletionBytes {
 		return apierror.New(apierror.NoSpace, "the mount has %d free inodes and %d free bytes, too few for the %d steps of the live rebase; nothing was changed",
 			status.Ffree, int64(status.Bavail)*status.Bsize, len(u.journal.GetSteps()))
 	}
@@ -224,7 +230,7 @@ func (u *Updater) Recover() (*pb.UpdateJournal, error) {
 	} else if err != nil {
 		return nil, NewPathError("read the journal in", u.site.Name, err)
 	}
-	err = u.setExemptBytes(u.journal.GetBase().GetExemptBytes() + u.getWorkingBytes())
+	err = u.setExemptBytes(unlimitedBytes)
 	return u.journal, errors.Join(err, u.finish(new(convertToNanos(stat.Ctim))))
 }
 

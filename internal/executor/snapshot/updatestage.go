@@ -147,6 +147,11 @@ func (s *stager) addReplacement(replaced, entry manifest.Entry) {
 		if n := s.Capture.root.findDescendant(old.Path); n != nil && !n.isMetacopy {
 			s.addedBytes -= countBlockBytes(old)
 		}
+		if _, name := manifest.SplitPath(old.Path); s.site.Upper >= 0 {
+			if s.deletionBytes += 2 * int64(directoryEntryBytes+len(name)); old.Kind == manifest.Directory {
+				s.deletionInodeCount++
+			}
+		}
 	}
 	if !entry.Exists() {
 		s.steps = append(s.steps, newStep(entry, ""))
