@@ -264,7 +264,9 @@ type CacheHolder struct {
 	Generation  uint64                   `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	Segments    []*CacheSegmentReference `protobuf:"bytes,4,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The fork of workspace_id that has the generation, if it is not its own.
-	ForkId        []byte `protobuf:"bytes,5,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
+	ForkId []byte `protobuf:"bytes,5,opt,name=fork_id,json=forkId,proto3" json:"fork_id,omitempty"`
+	// No segment was known to be damaged when the last process that served the mount ended. Only a process that has not recovered the mount sets it.
+	WasIntact     bool `protobuf:"varint,6,opt,name=was_intact,json=wasIntact,proto3" json:"was_intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *CacheHolder) GetForkId() []byte {
 		return x.ForkId
 	}
 	return nil
+}
+
+func (x *CacheHolder) GetWasIntact() bool {
+	if x != nil {
+		return x.WasIntact
+	}
+	return false
 }
 
 type CacheSegmentReference struct {
@@ -713,7 +722,7 @@ const file_cache_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\tR\x06bootId\x12\x16\n" +
-	"\x06closed\x18\x04 \x01(\bR\x06closed\"\xb7\x01\n" +
+	"\x06closed\x18\x04 \x01(\bR\x06closed\"\xd6\x01\n" +
 	"\vCacheHolder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x1e\n" +
@@ -721,7 +730,9 @@ const file_cache_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12<\n" +
 	"\bsegments\x18\x04 \x03(\v2 .snapws.v1.CacheSegmentReferenceR\bsegments\x12\x17\n" +
-	"\afork_id\x18\x05 \x01(\fR\x06forkId\"`\n" +
+	"\afork_id\x18\x05 \x01(\fR\x06forkId\x12\x1d\n" +
+	"\n" +
+	"was_intact\x18\x06 \x01(\bR\twasIntact\"`\n" +
 	"\x15CacheSegmentReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
 	"\vhandle_type\x18\x02 \x01(\x05R\n" +

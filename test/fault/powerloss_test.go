@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -190,10 +191,8 @@ func TestFailedWritebackIsNeverCommitted(t *testing.T) {
 			mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
 			require.NoError(t, err)
 			thin.syncFiles()
-			f.runScript(mount.Path, "yes | head -c 40M >edited")
-			heal := f.disk.fillUp()
-			require.Error(t, exec.Command("sync", "--file-system", thin.mountPoint).Run())
-			heal()
+			f.runScript(mount.Path, "fallocate --length=1M edited; yes | head -c 1M | dd of=edited conv=notrunc status=none")
+			f.failWriteback(thin, mount.Path+"/edited")
 			// Another program has seen the error, and the kernel reports it to no later process.
 			for range 2 {
 				f.executor.Stop()
@@ -210,15 +209,34 @@ func TestFailedWritebackIsNeverCommitted(t *testing.T) {
 	}
 }
 
-// attachThinDisk moves the executor to a disk whose image is on f.disk. Its metadata is allocated, so only writes of data can fail.
+// attachThinDisk moves the executor to a disk whose image is on f.disk.
 func (f *diskFixture) attachThinDisk() *disk {
 	f.executor.Stop()
-	thin := attachFormattedDisk(f.t, f.executor, "loop", func(image string) {
-		testcluster.RunTool(f.t, "mkfs.ext4", "-q", "-b", "4096", "-E", "lazy_itable_init=0,lazy_journal_init=0,nodiscard", image, "256M")
-		testcluster.RunTool(f.t, "fallocate", "--length=8M", image)
+	thin := attachFormattedDisk(f.t, f.executor, "loop,noinit_itable", func(image string) {
+		testcluster.RunTool(f.t, "mkfs.ext4", "-q", "-b", "4096", image, "256M")
+		testcluster.RunTool(f.t, "fallocate", "--length=256M", image)
 	})
 	f.executor.Restart()
 	return thin
+}
+
+// failWriteback makes the kernel fail to write the dirty pages of paths, whose blocks are allocated, and of no other file on thin.
+func (f *diskFixture) failWriteback(thin *disk, paths ...string) {
+	image, err := os.OpenFile(thin.image, os.O_RDWR, 0)
+	require.NoError(f.t, err)
+	defer image.Close()
+	listing := testcluster.RunTool(f.t, "filefrag", append([]string{"-e", "-b4096"}, paths...)...)
+	for _, match := range regexp.MustCompile(`(?m)^ *\d+: *\d+\.\. *\d+: *(\d+)\.\. *\d+: *(\d+):`).FindAllStringSubmatch(listing, -1) {
+		var firstBlock, blockCount int64
+		_, err := fmt.Sscan(match[1]+" "+match[2], &firstBlock, &blockCount)
+		require.NoError(f.t, err)
+		require.NoError(f.t, unix.Fallocate(int(image.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, firstBlock*4096, blockCount*4096))
+	}
+	f.disk.syncFiles() // ext4 reuses the blocks only after a journal commit.
+	defer f.disk.fillUp()()
+	if exec.Command("sync", "--file-system", thin.mountPoint).Run() == nil {
+		f.t.Skip("the kernel wrote the pages before the disk was full")
+	}
 }
 
 func TestCopyFromAnOlderDiskCannotCommit(t *testing.T) {
@@ -260,4 +278,19 @@ func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
 	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 	require.ErrorIs(t, err, client.ErrBaseExpired)
 	require.ErrorIs(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseExpired)
+}
+
+func TestFailedWritebackOfTheCacheReachesNoNewMount(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	source := f.NewDirectory()
+	f.runScript(source, "head -c 8M /dev/urandom >large")
+	_, err := f.Executors[1].Client.Create(t.Context(), "large", client.CreateOptions{From: source})
+	require.NoError(t, err)
+	thin := f.attachThinDisk()
+	f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true})
+	segments, err := filepath.Glob(f.executor.DataDirectory + "/cache/*/*.segment")
+	require.NoError(t, err)
+	f.failWriteback(thin, segments...)
+	f.runScript(f.executor.DataDirectory, "for segment in cache/*/*.segment; do dd if=$segment iflag=nocache count=0 status=none; done")
+	f.runScript(source, "cmp large "+f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true}).Path+"/large")
 }

@@ -140,8 +140,7 @@ func (c *Cache) Close() error {
 	for _, s := range c.listSlots() {
 		s.loadMutex.Lock()
 		if s.loaded != nil {
-			err = errors.Join(err, s.loaded.flush())
-			s.loaded.closeFiles()
+			err = errors.Join(err, s.loaded.unload())
 		}
 		s.loadMutex.Unlock()
 	}

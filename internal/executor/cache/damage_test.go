@@ -145,16 +145,10 @@ func TestOnlyDamagedChunksAreFetchedAgain(t *testing.T) {
 	mounted, _ := pinVersion(t, c, workspaceID, id.New[id.Mount](), v)
 	path, _, _ := mounted.LocateChunkFile(v.tree.Get("file00000").Chunks[0])
 
-	require.NoError(t, os.Chtimes(path, time.Now(), time.Now()))
-	touched, fetchedCount := pinVersion(t, c, workspaceID, id.Mount{}, v)
-	require.Zero(t, fetchedCount)
-	require.True(t, touched.HasSegmentFile(path), "a change of metadata alone retired the segment")
-	touched.Release()
-
 	flipByte(t, path)
 	damagedContent, err := os.ReadFile(path)
 	require.NoError(t, err)
-	_, fetchedCount = pinVersion(t, c, workspaceID, id.Mount{}, v)
+	_, fetchedCount := pinVersion(t, c, workspaceID, id.Mount{}, v)
 	require.Equal(t, 1, fetchedCount)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -221,4 +215,41 @@ func TestDeletingTheCacheWhileDownDoesNotHideDamage(t *testing.T) {
 		}
 		runtime.KeepAlive(mounted) // Its open file stands for the kernel's.
 	}
+}
+
+// The kernel may have cached the wrong bytes for a mount, and for the layers that later mounts would share.
+func TestRepairedSegmentIsNotShared(t *testing.T) {
+	for _, restoresTime := range []bool{false, true} {
+		c, workspaceID, v := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 5, 1000)
+		mounted, _ := pinVersion(t, c, workspaceID, id.New[id.Mount](), v)
+		path := mounted.workspace.tail.segment.path
+		time.Sleep(20 * time.Millisecond) // Longer than a tick of the kernel's coarse clock.
+		flipByte(t, path)
+		flipByte(t, path)
+		if restoresTime {
+			require.NoError(t, unix.Utimes(path, []unix.Timeval{stampedTime, stampedTime}))
+		}
+		fresh, fetchedCount := pinVersion(t, c, workspaceID, id.Mount{}, v)
+		require.Zero(t, fetchedCount)
+		require.False(t, fresh.HasSegmentFile(path))
+		require.NoError(t, fresh.CheckIntegrity())
+		// With its time restored, the change looks like a chmod.
+		require.Equal(t, restoresTime, mounted.CheckIntegrity() == nil)
+	}
+}
+
+func TestSecondStartAfterAPowerLossDoesNotBlameTheMount(t *testing.T) {
+	directory, workspaceID, holder, v := t.TempDir(), id.New[id.Workspace](), id.New[id.Mount](), version{}.replaceFiles(0, 5, 1000)
+	mounted, _ := pinVersion(t, openCache(t, directory, 0), workspaceID, holder, v)
+	require.NoError(t, os.Truncate(mounted.workspace.tail.segment.path, 0))
+	// This process finds the damage, and cannot fetch the chunks again.
+	c := openCache(t, directory, 0)
+	w, err := c.Acquire(workspaceID)
+	require.NoError(t, err)
+	w.CheckSegments()
+	require.NoError(t, c.Close())
+	recovered, _ := pinVersion(t, openCache(t, directory, 0), workspaceID, holder, v)
+	require.ErrorIs(t, recovered.CheckIntegrity(), ErrDamaged, "a surviving mount may have read the segment")
+	recovered.MarkRemounted()
+	require.NoError(t, recovered.CheckIntegrity())
 }

@@ -109,8 +109,7 @@ func (c *Cache) maintainSlot(s *slot, now time.Time, memoryBudget *int64) error 
 	if memory := w.estimateMemory(); memory <= *memoryBudget {
 		*memoryBudget -= memory
 	} else if _, unused := c.detachUnused(s); unused {
-		err = errors.Join(err, w.flush())
-		w.closeFiles()
+		err = errors.Join(err, w.unload())
 	}
 	return err
 }

@@ -39,6 +39,8 @@ type Pin struct {
 	lost      []*pb.CacheSegmentReference
 	// damagedEarlier is set if that process had found one of them damaged.
 	damagedEarlier *Segment
+	// inheritedRecord is that of an earlier process's pin.
+	inheritedRecord *pb.CacheHolder
 }
 
 // Pin pins a manifest that the caller has checked. holder is zero for a pin that ends with the process.
@@ -58,10 +60,13 @@ func (p *Pin) adopt(w *Workspace) {
 	for _, segment := range w.listSegments() {
 		if position := slices.IndexFunc(p.lost, func(lost *pb.CacheSegmentReference) bool { return bytes.Equal(lost.GetId(), segment.id.Bytes()) }); position >= 0 {
 			p.lost, p.inherited = slices.Delete(p.lost, position, position+1), append(p.inherited, segment)
-			if segment.pinCount++; segment.state == stateDamaged {
+			if segment.pinCount++; segment.state == stateDamaged && !p.inheritedRecord.GetWasIntact() {
 				p.damagedEarlier = segment
 			}
 		}
+	}
+	if p.damagedEarlier == nil {
+		w.cache.markHolderIntact(p)
 	}
 }
 
@@ -236,7 +241,7 @@ func (p *Pin) ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error) {
 }
 
 // CheckIntegrity returns ErrDamaged or ErrUnverifiable unless all segments under the pin
-// are intact. It costs one fstat per unchanged segment.
+// are intact. It costs two system calls per unchanged segment.
 func (p *Pin) CheckIntegrity() error {
 	w := p.workspace
 	w.mutex.RLock()

@@ -23,7 +23,7 @@ const (
 // CheckSegments retires every current segment that is damaged or no longer has its
 // name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment.
 func (w *Workspace) CheckSegments() {
-	isBad := func(segment *Segment) bool { return !segment.check() || !segment.isLinked() }
+	isBad := func(segment *Segment) bool { return !segment.check() || !segment.isShareable() }
 	if !slices.ContainsFunc(w.listCurrentSegments(), isBad) {
 		return
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -60,7 +61,8 @@ func alignSize(size int) int64 { return (int64(size) + BlockSize - 1) &^ (BlockS
 // Written bytes never change, so the kernel can serve mounts from it.
 //
 // A change by anyone else shows in the file's stamp, and makes the segment suspect until
-// all of its chunks are hashed again. An append also changes the stamp, and would hide a
+// all of its chunks are hashed again. Even then new pins get a copy, because the change may have been
+// undone after the kernel cached its bytes. An append also changes the stamp, and would hide a
 // simultaneous change. So a bulk download fills a file that has no name yet, and an
 // append to a published file checks the stamp first and schedules a scrub.
 type Segment struct {
@@ -87,6 +89,8 @@ type Segment struct {
 	sealed      bool
 	stamp       stamp
 	changeCount int // Changes that no verification has cleared.
+	// wasChanged says that another program changed the file, or its metadata, after it was known to be intact.
+	wasChanged  bool
 	appendTime  time.Time
 	scrubTime   time.Time
 	loggedCount int
@@ -168,9 +172,47 @@ func (s *Segment) takeStamp() stamp {
 
 // detectChange compares the stamp. The caller holds the mutex.
 func (s *Segment) detectChange() {
-	if s.published && !s.IsIncomplete() && makeStamp(s.file.Stat()) != s.stamp {
-		s.changeCount++
-		s.stamp, s.dirty = makeStamp(s.file.Stat()), true
+	if !s.published || s.IsIncomplete() {
+		return
+	}
+	current := makeStamp(s.file.Stat())
+	if current == s.stamp {
+		return
+	}
+	// After a crash the stored stamp can precede this cache's own last write, and a copy of the file has a stamp of its own.
+	if isStampExact := s.changeCount == 0 || s.wasChanged; isStampExact && current.inode == s.stamp.inode {
+		if s.wasChanged = true; current.modifiedNanos != s.stamp.modifiedNanos {
+			s.state, s.sealed = stateDamaged, true
+		}
+	}
+	s.changeCount++
+	s.stamp, s.dirty = current, true
+}
+
+// isShareable reports whether a new pin may have the segment, if check passes.
+func (s *Segment) isShareable() bool {
+	s.mutex.Lock()
+	wasChanged := s.wasChanged
+	s.mutex.Unlock()
+	return !wasChanged && s.isLinked()
+}
+
+// OpenFile opens the file that the cache checks, which its path may no longer name.
+func (s *Segment) OpenFile() (file *os.File, err error) {
+	connection, controlErr := s.file.SyscallConn()
+	if controlErr == nil {
+		controlErr = connection.Control(func(descriptor uintptr) { file, err = os.Open("/proc/self/fd/" + strconv.Itoa(int(descriptor))) })
+	}
+	return file, cmp.Or(controlErr, err)
+}
+
+// syncWrites records a failure to write the segment, which no later process could detect.
+func (s *Segment) syncWrites() {
+	s.mutex.Lock()
+	isWritten := s.published && !s.appendTime.IsZero() && s.state != stateDamaged
+	s.mutex.Unlock()
+	if isWritten && s.file.Sync() != nil {
+		s.seal(stateDamaged)
 	}
 }
 
@@ -282,10 +324,13 @@ func (s *Segment) isLinked() bool {
 	return !s.published || s.IsIncomplete() || makeStamp(os.Lstat(s.path)).inode == s.stamp.inode
 }
 
-// check reports whether the open file is intact. It costs one fstat unless the file changed.
+// check reports whether the open file is intact. It costs two system calls unless the file changed.
 func (s *Segment) check() bool {
 	s.verifyMutex.Lock()
 	defer s.verifyMutex.Unlock()
+	if durable.HasWritebackFailed(s.file) {
+		s.seal(stateDamaged)
+	}
 	const maxAttempts = 4
 	for cleared, attempt := 0, 0; attempt < maxAttempts; attempt++ {
 		s.mutex.Lock()

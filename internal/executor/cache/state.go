@@ -69,7 +69,7 @@ func (c *Cache) loadState() error {
 }
 
 func (c *Cache) inheritHolder(record *pb.CacheHolder) {
-	pin := &Pin{key: decodeKey(record.GetForkId(), record.GetGeneration())}
+	pin := &Pin{key: decodeKey(record.GetForkId(), record.GetGeneration()), inheritedRecord: record}
 	pin.holder, _ = id.FromBytes[id.Mount](record.GetId())
 	pin.workspaceID, _ = id.FromBytes[id.Workspace](record.GetWorkspaceId())
 	if pin.holder.IsZero() || pin.workspaceID.IsZero() {
@@ -127,6 +127,22 @@ func (c *Cache) putHolder(pin *Pin, record *pb.CacheHolder) {
 	c.holders[pin.holder] = holder{pin: pin, record: record}
 	c.mutex.Unlock()
 	c.stateLog.append(appendHolder(nil, record))
+}
+
+// markHolderIntact keeps the next process from blaming an inherited pin's mount for damage that this one finds before it has recovered the mount.
+func (c *Cache) markHolderIntact(pin *Pin) {
+	c.mutex.Lock()
+	h := c.holders[pin.holder]
+	isChanged := h.pin == pin && !h.record.GetWasIntact()
+	if isChanged {
+		h.record = proto.CloneOf(h.record)
+		h.record.WasIntact = true
+		c.holders[pin.holder] = h
+	}
+	c.mutex.Unlock()
+	if isChanged {
+		c.stateLog.append(appendHolder(nil, h.record))
+	}
 }
 
 func (c *Cache) removeHolder(pin *Pin) {

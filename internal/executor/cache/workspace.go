@@ -117,6 +117,17 @@ func (w *Workspace) flush() error {
 	return err
 }
 
+// unload leaves the workspace on disk for a later load.
+func (w *Workspace) unload() error {
+	err := w.flush()
+	for _, segment := range w.listSegments() {
+		segment.syncWrites()
+	}
+	w.flushIndex()
+	w.closeFiles()
+	return err
+}
+
 func (w *Workspace) closeFiles() {
 	for _, segment := range w.listSegments() {
 		segment.seal(stateCurrent)

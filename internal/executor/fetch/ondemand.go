@@ -3,6 +3,7 @@ package fetch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -91,8 +92,10 @@ func (v *View) ListReadDependencies() (dependencies [][]byte) {
 // OpenSegment opens the file from which the kernel reads an attached segment. That of an incomplete segment is virtual.
 func (v *View) OpenSegment(path string) (_ *os.File, isVirtual bool, _ error) {
 	segment := v.FindSegment(path)
-	if segment == nil || !segment.IsIncomplete() {
-		file, err := os.Open(path)
+	if segment == nil {
+		return nil, false, fmt.Errorf("the view has no segment %q", path)
+	} else if !segment.IsIncomplete() {
+		file, err := segment.OpenFile()
 		return file, false, err
 	}
 	if v.session == nil {

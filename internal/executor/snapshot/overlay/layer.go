@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot/erofs"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/durable"
 	"github.com/quillfern/snapws/internal/platform/metrics"
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
@@ -37,6 +38,9 @@ type layer struct {
 	// deviceServer shows those of the segments that were incomplete. It is zero if none was.
 	deviceServer id.Segment
 	mount        int
+	// image is the unlinked file. hasLostWrites says that the kernel has failed to write it.
+	image         *os.File
+	hasLostWrites atomic.Bool
 	// loopDevice is the image's device if loop devices are in use.
 	loopDevice     string
 	referenceCount atomic.Int32
@@ -53,7 +57,10 @@ func acquire(layers []*layer) []*layer {
 // isUsableFor reports whether every segment that the layer reads stays intact for as long as base is open.
 // A mount that begins complete does not depend on a device server.
 func (l *layer) isUsableFor(base snapshot.Base) bool {
-	if !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer() {
+	if durable.HasWritebackFailed(l.image) {
+		l.hasLostWrites.Store(true)
+	}
+	if l.hasLostWrites.Load() || !l.deviceServer.IsZero() && l.deviceServer != base.GetDeviceServer() {
 		return false
 	}
 	return !slices.ContainsFunc(l.segments, func(segment string) bool { return !base.HasSegmentFile(segment) })
@@ -126,6 +133,7 @@ func (f *layerFactory) createLayer(layout *erofs.Layout, digest manifest.Digest,
 	if l.mount, err = mountapi.CreateMount("erofs", options, mountapi.SafeAttributes); err != nil {
 		return nil, err
 	}
+	l.image, files = imageFile, files[1:]
 	return l, nil
 }
 
@@ -152,6 +160,7 @@ func (f *layerFactory) openMount(l *layer) (int, error) {
 func (f *layerFactory) release(layers ...*layer) {
 	for _, l := range layers {
 		if l.referenceCount.Add(-1) == 0 {
+			l.image.Close() // The mount still refers to the file, so this frees nothing.
 			f.background.closeMount(l.mount)
 		}
 	}
