@@ -105,7 +105,9 @@ func TestPowerLossKeepsTheFilesOfACommit(t *testing.T) {
 		path := f.mountOnDisk("run")
 		f.disk.syncFiles()
 		// The second script changes no content, but replaces an inode.
-		for _, script := range []string{"echo new >>edited; rm deleted; mkdir -p d/e; seq 9999 >d/e/added; ln -s edited link", "echo old >kept/new; mv kept/new kept/file"} {
+		for _, script := range []string{
+			"echo new >>edited; rm deleted; mkdir -p d/e; seq 9999 >d/e/added; ln -s edited link", "echo old >kept/new; mv kept/new kept/file",
+		} {
 			f.runScript(path, script)
 			saved, err := f.commit(path)
 			require.NoError(f.t, err)

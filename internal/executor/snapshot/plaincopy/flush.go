@@ -59,7 +59,7 @@ func (m *mount) sync() error {
 // checkUnsyncedCopy finds the loss of copied data that no earlier process has recorded: its file system
 // was mounted again, or its writeback failed. A file then differs from the base although its inode is unchanged.
 func (m *mount) checkUnsyncedCopy(ctx context.Context) error {
-	if m.record.UnsyncedBoot == "" || m.flusher.CheckIntegrity() != nil {
+	if isIntact := m.flusher.CheckIntegrity() == nil; m.record.UnsyncedBoot == "" || !isIntact {
 		return nil
 	}
 	populatedNanos := int64(math.MaxInt64)
