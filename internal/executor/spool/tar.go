@@ -89,10 +89,15 @@ func newArchiveError(err error) error {
 type countingReader struct {
 	source io.Reader
 	count  int64
+	// nonzeroEnd is the offset after the last byte that is not zero.
+	nonzeroEnd int64
 }
 
 func (r *countingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
+	if length := len(bytes.TrimRight(buffer[:count], "\x00")); length > 0 {
+		r.nonzeroEnd = r.count + int64(length)
+	}
 	r.count += int64(count)
 	return count, err
 }
@@ -101,9 +106,10 @@ func (a *archiveReader) readMembers(input *countingReader) error {
 	for archive := tar.NewReader(input); ; {
 		memberEnd := input.count + -input.count&(tarBlockBytes-1)
 		header, err := archive.Next()
-		if isEnd := err == io.EOF; isEnd && input.count > memberEnd { //nolint:errorlint // A wrapped EOF is a failure of the reader.
+		hasEndMarker := input.count > memberEnd && input.nonzeroEnd <= memberEnd
+		if isEnd := err == io.EOF; isEnd && hasEndMarker { //nolint:errorlint // A wrapped EOF is a failure of the reader.
 			return nil
-		} else if isEnd { // Package tar accepts an archive that was cut between two members.
+		} else if isEnd { // Package tar accepts an archive that was cut between two members, or after an extended header.
 			err = errors.New("it lacks the end-of-archive marker")
 		}
 		if err == nil {

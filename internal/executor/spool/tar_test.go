@@ -1,0 +1,33 @@
+package spool
+
+import (
+	"archive/tar"
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/manifest"
+)
+
+func TestArchiveThatIsCutAnywhereBeforeItsEndMarkerIsRefused(t *testing.T) {
+	for _, format := range []tar.Format{tar.FormatPAX, tar.FormatGNU} {
+		var archive bytes.Buffer
+		writer := tar.NewWriter(&archive)
+		for _, name := range []string{"a", "b"} { // A long name needs a header of its own.
+			require.NoError(t, writer.WriteHeader(&tar.Header{Name: strings.Repeat(name, 200), Typeflag: tar.TypeDir, Format: format}))
+		}
+		markerOffset := archive.Len()
+		require.NoError(t, writer.Close())
+		readPrefix := func(length int) error {
+			reader := &archiveReader{entries: map[string]manifest.Entry{}}
+			return reader.readMembers(&countingReader{source: bytes.NewReader(archive.Bytes()[:length])})
+		}
+		for length := range markerOffset + 1 {
+			require.True(t, apierror.HasCode(readPrefix(length), apierror.InvalidArgument), "%v archive cut at %d", format, length)
+		}
+		require.NoError(t, readPrefix(archive.Len()))
+	}
+}
