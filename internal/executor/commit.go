@@ -95,7 +95,7 @@ func validateCommit(request *pb.CommitRequest) error {
 		return apierror.New(apierror.InvalidArgument, "a path to commit is empty; \".\" names the whole mount")
 	}
 	if request.GetToFork() == "" {
-		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePreconditions(request.GetRequireUnchanged()), normalizePaths(request.GetPaths()))
+		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePreconditions(request.GetRequireUnchanged()), normalizeSelection(request.GetPaths()))
 	}
 	if len(request.GetPaths()) > 0 {
 		return apierror.New(apierror.InvalidArgument, "a commit to a fork saves the whole mount, so it takes no paths")
@@ -125,6 +125,14 @@ func normalizePaths(paths [][]byte) error {
 		paths[index] = []byte(cleaned)
 	}
 	return nil
+}
+
+// normalizeSelection is normalizePaths, but refuses an empty path, which an unset variable gives.
+func normalizeSelection(paths [][]byte) error {
+	if slices.ContainsFunc(paths, func(path []byte) bool { return len(path) == 0 }) {
+		return apierror.New(apierror.InvalidArgument, `a path is empty; "." selects the whole mount`)
+	}
+	return normalizePaths(paths)
 }
 
 // normalizePreconditions is normalizePaths, but keeps a path with "..", whose meaning depends on the symbolic links before it.
@@ -163,7 +171,7 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
 		return nil, err
 	}
-	requestErr := cmp.Or(validateMergeMode(request.GetMerge()), normalizePaths(request.GetOurs()), normalizePaths(request.GetTheirs()))
+	requestErr := cmp.Or(validateMergeMode(request.GetMerge()), normalizeSelection(request.GetOurs()), normalizeSelection(request.GetTheirs()))
 	if err := cmp.Or(requestErr, s.store.CheckSpace(0)); err != nil {
 		return nil, err
 	}

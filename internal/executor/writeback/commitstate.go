@@ -56,6 +56,8 @@ type CommitState struct {
 	requestDescription string
 	// isRebasingLive is set while a live rebase is planned.
 	isRebasingLive bool
+	// isMovedSource is the result of findRegenerableMoves for the commit or rebase that is being planned.
+	isMovedSource map[string]bool
 
 	// mayLackChangeSets is set from a restart until recoverChangeSets succeeds.
 	mayLackChangeSets bool

@@ -40,7 +40,7 @@ func (l *CommitState) removeExcluded(ctx context.Context, capture *snapshot.Capt
 }
 
 func (l *CommitState) isCoveredByExclude(c change) bool {
-	return !c.before.Exists() && l.rules.IsExcluded(c.after.Path, c.after.Kind == manifest.Directory)
+	return !c.before.Exists() && !l.isRetained(c.after.Path) && l.rules.IsExcluded(c.after.Path, c.after.Kind == manifest.Directory)
 }
 
 // findExcludedPaths returns the paths of tree, among changes, that are not saved.
@@ -198,7 +198,7 @@ func (l *CommitState) Capture(ctx context.Context, mount snapshot.Mount, options
 	var prunedKinds sync.Map
 	var isRequired func(path string) bool
 	options.Exclude = func(path string, isDirectory bool) bool {
-		if !l.rules.IsExcluded(path, isDirectory) || options.Saved.Get(path).Exists() || isRequired != nil && isRequired(path) {
+		if !l.rules.IsExcluded(path, isDirectory) || options.Saved.Get(path).Exists() || l.isRetained(path) || isRequired != nil && isRequired(path) {
 			return false
 		}
 		prunedKinds.Store(path, isDirectory)

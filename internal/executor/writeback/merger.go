@@ -138,7 +138,18 @@ func (m *merger) getResult(path string) manifest.Entry {
 
 // isRegenerable reports whether upstream's version of path wins without a conflict.
 func (m *merger) isRegenerable(path string) bool {
-	return m.mode != pb.MergeMode_MERGE_MODE_NONE && m.isRegenerableIn(path, m.capture.Tree, m.head)
+	return !m.isMovedSource[path] && (m.mode != pb.MergeMode_MERGE_MODE_NONE || m.wasOmitted(path)) && m.isRegenerableIn(path, m.capture.Tree, m.head)
+}
+
+// wasOmitted reports whether storage left a regenerable path, or a directory above it, out of an earlier commit of the mount.
+// The head then differs from what the mount saved, although nobody changed it.
+func (m *merger) wasOmitted(path string) bool {
+	for ; path != "" && m.isRegenerableIn(path, m.capture.Tree, m.savedTree); path, _ = manifest.SplitPath(path) {
+		if m.saved[path].diverged {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *merger) skip(path string) {
@@ -162,7 +173,7 @@ func (m *merger) mergeChange(ctx context.Context, c change) error {
 		delete(m.entries, path)
 	case c.group != nil:
 		m.unresolved[path] = reasonAtomic
-	case m.rules.GetMergeMode(path, m.mode) == pathrules.MergeNone:
+	case m.rules.GetMergeMode(path, m.mode) == pathrules.MergeNone && (!m.wasOmitted(path) || !m.isRegenerable(path)):
 		m.unresolved[path] = m.explainMergeNone(path)
 	case c.before.HasSameContent(upstream), c.after.Kind != manifest.File && c.after.HasSameContent(upstream):
 	case m.isRegenerable(path):
@@ -258,7 +269,11 @@ func (m *merger) resolveMissingParent(path string) {
 	switch choice := m.getChoice(path); {
 	case choice == ours:
 		for ancestor := range manifest.Ancestors(path) {
-			if ancestor != "" && m.getResult(ancestor).Kind != manifest.Directory {
+			if result := m.getResult(ancestor); ancestor == "" || result.Kind == manifest.Directory {
+				continue
+			} else if result.Exists() && m.getChoice(ancestor) != ours {
+				m.unresolved[ancestor] = "a directory here and a file or link upstream; --ours for a path below it needs --ours for it too"
+			} else {
 				m.entries[ancestor] = m.capture.Tree.Get(ancestor)
 			}
 		}
@@ -274,6 +289,8 @@ func (m *merger) resolveMissingParent(path string) {
 // resolveSurvivor handles an entry of the head below directory, which the mount deleted or replaced.
 func (m *merger) resolveSurvivor(path, directory string) {
 	switch choice := m.getChoice(path); {
+	case choice == theirs && m.entries[directory].Exists() && m.getChoice(directory) != theirs:
+		m.unresolved[directory] = "a file or link here and a directory upstream; --theirs for a path below it needs --theirs for it too"
 	case choice == theirs:
 		for ancestor := range manifest.Ancestors(path) {
 			if manifest.IsWithin(ancestor, directory) {

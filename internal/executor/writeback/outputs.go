@@ -110,11 +110,11 @@ func (b *buildClassifier) findRegenerableRoot(entry manifest.Entry) string {
 	return root
 }
 
-// classifyFile returns the role of a file or symbolic link. A member of an atomic group is never omitted.
-func (b *buildClassifier) classifyFile(ctx context.Context, entry manifest.Entry, isInGroup bool) pb.ChangeRole {
+// classifyFile returns the role of a file or symbolic link. One that isRequired, such as a member of an atomic group, is never omitted.
+func (b *buildClassifier) classifyFile(ctx context.Context, entry manifest.Entry, isRequired bool) pb.ChangeRole {
 	isRegenerable := b.findRegenerableRoot(entry) != ""
 	switch {
-	case isRegenerable && !isInGroup:
+	case isRegenerable && !isRequired:
 		return roleRegenerable
 	case isInGitDirectory(entry.Path): // Git compares the time of its index with those of the files.
 		return roleNone

@@ -19,6 +19,7 @@ type RebasePlan struct {
 	Close func()
 
 	replacedDirectories []string
+	isRetained          map[string]bool
 	// capturedTree has Git's indexes in their stored form, and ownChanges are its changes.
 	capturedTree manifest.Tree
 	ownChanges   changeList
@@ -34,6 +35,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	if err := l.checkBase(changes); err != nil {
+		return nil, err
+	}
+	if l.isMovedSource, err = l.findRegenerableMoves(ctx, capture, changes); err != nil {
 		return nil, err
 	}
 	contents := l.newContentCache(capture)
@@ -85,6 +89,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	}
 	plan = &RebasePlan{ReadChunk: l.explainCollected(m.readChunk), Skipped: slices.Concat(listSkipped(capture), skipped, m.skipped), Close: contents.close}
 	plan.replacedDirectories, plan.capturedTree, plan.ownChanges = replacedDirectories, capture.Tree, ownChanges
+	if plan.isRetained, err = l.findRetainedPaths(ctx, capture, ownChanges); err != nil {
+		return nil, err
+	}
 	for _, entry := range m.listEntries() {
 		if !entry.HasSameContent(m.head.Get(entry.Path)) {
 			plan.Changes = append(plan.Changes, entry)

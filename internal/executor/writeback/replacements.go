@@ -24,6 +24,11 @@ func (l *CommitState) getSavedDirectoryID(path string) snapshot.DirectoryID {
 	return cmp.Or(l.saved[path].directoryID, snapshot.GetBaseDirectoryID(path))
 }
 
+// lacksDirectoryID reports whether the mount committed path under the release that saved no IDs, so that no replacement of it can be told.
+func (l *CommitState) lacksDirectoryID(path string) bool {
+	return len(l.record.GetKeyedDigest()) == 0 && l.saved[path].baseGeneration != 0 && l.saved[path].directoryID == 0
+}
+
 // listChangedDirectories returns, in path order, the directories of tree at or above the changes that isIncluded accepts.
 // It omits those in an atomic group, which conflicts as a whole anyway.
 func listChangedDirectories(tree manifest.Tree, changes changeList, isIncluded func(change) bool) []string {
@@ -52,7 +57,7 @@ func (l *CommitState) findReplacedDirectories(capture *snapshot.Capture, changes
 		switch _, isSaved := l.saved[path]; {
 		case isBelowAny(path, isReplaced):
 		case l.savedTree.Get(path).Kind == manifest.Directory:
-			if capture.GetDirectoryID(path) != l.getSavedDirectoryID(path) {
+			if capture.GetDirectoryID(path) != l.getSavedDirectoryID(path) && !l.lacksDirectoryID(path) {
 				isReplaced[path] = true
 			}
 		case isSaved && l.wasShownAsDirectory(path):
@@ -129,9 +134,9 @@ func (m *merger) listContendedReplacements(ctx context.Context, changes changeLi
 	}), nil
 }
 
-// KeepReplacements records in the stored commit state of a rebased mount which directories its changes still replace.
+// KeepReplacements records in the stored commit state of a rebased mount which directories its changes still replace, and its retained paths.
 func (l *CommitState) KeepReplacements(plan *RebasePlan) error {
-	var savedPaths []*pb.SavedPath
+	savedPaths := l.listRetainedPaths(plan)
 	for _, directory := range plan.replacedDirectories {
 		entry := l.savedTree.Get(directory)
 		if entry.Kind == manifest.Directory && slices.ContainsFunc(plan.Changes, func(c manifest.Entry) bool { return manifest.IsWithin(c.Path, directory) }) {

@@ -72,7 +72,10 @@ func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
 }
 
 // planTimes fills c.times from the complete list of changes.
-func (c *commit) planTimes(ctx context.Context) error {
+func (c *commit) planTimes(ctx context.Context) (err error) {
+	if c.isMovedSource, err = c.findRegenerableMoves(ctx, c.capture, c.changes); err != nil {
+		return err
+	}
 	touches := c.findTouches(ctx, c.capture)
 	switch {
 	case len(touches) == 0 && len(c.changes) == 0:
@@ -115,7 +118,8 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 		}
 		role := roleNone
 		if change.after.Kind != manifest.Directory {
-			role = classifier.classifyFile(ctx, change.after, change.group != nil)
+			// The caller of a put has no other copy.
+			role = classifier.classifyFile(ctx, change.after, change.group != nil || c.isMovedSource[change.after.Path] || c.isTransient)
 		} else if change.group == nil && classifier.findRegenerableRoot(change.after) != "" {
 			role = roleRegenerable
 		}

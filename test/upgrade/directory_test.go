@@ -1,0 +1,36 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestDirectoryThatTheReleaseSavedIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Binary: testcluster.BuildCommit(t, releaseCommit), StorageCount: 1, ExecutorCount: 1})
+	f, executor := &fixture{Cluster: cluster, t: t}, cluster.Executors[0]
+	directory := f.NewPath()
+	f.runRelease(executor, 0, "create", "ws")
+	f.runRelease(executor, 0, "mount", "ws", directory)
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "shared"), 0o755))
+	f.runRelease(executor, 0, "commit", directory)
+	for _, n := range f.ListNodes() {
+		n.Stop()
+		f.startBinary(n, testcluster.GetBinary(t))
+		n.WaitReady()
+	}
+	testcluster.WaitUntil(t, "the format version rises", func() bool { return f.readFormatVersion() == format.NewestStateVersion })
+
+	for _, path := range []string{f.Mount(executor, "ws", client.MountOptions{}).Path, directory} {
+		require.NoError(t, os.WriteFile(filepath.Join(path, "shared", filepath.Base(path)), nil, 0o644))
+		_, err := executor.Client.Commit(t.Context(), path, client.CommitOptions{})
+		require.NoError(t, err)
+	}
+}

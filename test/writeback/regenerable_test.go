@@ -1,0 +1,65 @@
+package writeback
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestOnlyOutputsAreOmitted(t *testing.T) {
+	runInParallel(t, map[string]func(*testing.T, *testcluster.Cluster){
+		"moved source": testSourceMovedToRegenerablePath, "moved source in a merge": testMovedSourceInDeletedDirectory,
+		"rebase after an omission": testRebaseAfterOmission, "put": testPutOfRegenerablePath,
+	})
+}
+
+var regenerableBuild = client.PathRules{Regenerable: []string{"build/"}}
+
+func testSourceMovedToRegenerablePath(t *testing.T, cluster *testcluster.Cluster) {
+	for script, expected := range map[string]files{
+		"mv d/results build": {"build/results": "1\n2\n3\n", "d/": ""},
+		"mv d build":         {"build/d/results": "1\n2\n3\n"},
+		"mv d/results build/renamed; echo 4 >> build/renamed": {"build/renamed": "1\n2\n3\n4\n", "d/": ""},
+	} {
+		w := newWorkspace(t, cluster, "mkdir d; seq 3 > d/results").setRules(regenerableBuild)
+		r := w.mount(0, "mkdir build; echo stale > build/output; "+script)
+		w.change("echo 1 > other")
+		r.commit(plain)
+		expected["other"] = "1\n"
+		require.Equal(t, expected, w.readHead(), script)
+	}
+}
+
+func testMovedSourceInDeletedDirectory(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "mkdir build; seq 3 > results").setRules(regenerableBuild)
+	r := w.mount(0, "mv results build")
+	w.change("rmdir build")
+	r.failCommit(text, client.ErrConflict)
+	r.failRebase(client.RebaseOptions{Merge: client.MergeText})
+}
+
+func testRebaseAfterOmission(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "").setRules(regenerableBuild)
+	r := w.mount(0, "mkdir build; echo 1 | tee source build/a")
+	w.change("echo 1 > other")
+	require.Contains(t, listSkippedPaths(r.commit(plain).Skipped), "build/a")
+	result := r.execute("echo 2 | tee build/a build/b").rebase(client.RebaseOptions{})
+	require.ElementsMatch(t, []string{"build/a", "build/b"}, listSkippedPaths(result.Skipped))
+	require.Equal(t, files{"source": "1\n", "other": "1\n"}, r.readFiles())
+}
+
+func testPutOfRegenerablePath(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "mkdir build; echo 1 > build/a").setRules(regenerableBuild)
+	w.change("echo 2 > build/a")
+	putFile := func(path string) error {
+		_, err := w.getClient(0).Put(t.Context(), w.name, path, strings.NewReader("3\n"), client.PutOptions{BaseGeneration: 1})
+		return err
+	}
+	requireCode(t, putFile("build/a"), client.ErrConflict)
+	require.NoError(t, putFile("build/d/b"))
+	require.Equal(t, files{"build/a": "2\n", "build/d/b": "3\n"}, w.readHead())
+}
