@@ -28,6 +28,8 @@ type pass struct {
 	limits      limits
 	inventory   *state.Inventory
 	freedBytes  int64
+	// keepsSparsePack says that the plan keeps a pack only because other workspaces share it.
+	keepsSparsePack bool
 }
 
 func (c *Collector) runPass(ctx context.Context, workspaceID id.Workspace, isForced bool) (freedBytes int64, err error) {
@@ -89,6 +91,10 @@ func (p *pass) run(ctx context.Context, expiry state.Expiry) error {
 	}
 	if err := p.compactRounds(ctx, rounds); err != nil {
 		return err
+	}
+	// Nothing tells this workspace when the others release that pack, so it stays in the collection queue.
+	if p.keepsSparsePack && expiry.Finish.IsFull && expiry.Finish.GarbageClock == nil {
+		expiry.Finish.GarbageClock, expiry.IsIdle = &expiry.Finish.SnapshotClock, false
 	}
 	if !expiry.IsIdle {
 		err = p.submit(ctx, &pb.Command{Operation: &pb.Command_FinishCollection{FinishCollection: expiry.Finish}})

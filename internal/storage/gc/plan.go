@@ -152,6 +152,7 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 	selectSparsePacks(packs)
 	for _, source := range packs {
 		source.isSelected = source.isSelected || p.inventory.PurgeIndex != 0 && slices.Contains(source.isKept, false)
+		p.keepsSparsePack = p.keepsSparsePack || !source.isSelected && source.liveBytes < minLiveFraction*float64(source.storedBytes)
 	}
 	selectFragmentedPacks(packs)
 	selectSmallPacks(packs, slices.Concat(selected, packs))
