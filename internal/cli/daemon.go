@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/platform/memorylimit"
+	"github.com/quillfern/snapws/internal/platform/pebblefs"
 	"github.com/quillfern/snapws/internal/platform/pidfile"
 )
 
@@ -85,7 +85,7 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 func restartWhileDiskIsFull(ctx context.Context, run func(context.Context) error) error {
 	for {
 		err := run(ctx)
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !pebblefs.IsDiskFull(err) {
 			return err
 		}
 		slog.Error("the disk is full; the node starts when there is free space", "error", err)

@@ -3,7 +3,7 @@ package storage
 import (
 	"context"
 	"fmt"
-	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,12 +50,18 @@ func (s *service) measureDisk() error {
 	return nil
 }
 
-// handOverToWritableMember does nothing unless a majority has free space. New data would use up the reserves of the others.
+// handOverToWritableMember does nothing unless a majority has free space for the log. New data would use up the reserves of the others.
 func (s *service) handOverToWritableMember(ctx context.Context) {
-	writable, members := s.packs.ListWritableMembers(ctx), s.replica.GetMembership().GetMembers()
+	members := s.replica.GetMembership().GetMembers()
+	statuses := make([]*pb.GetNodeStatusResponse, len(members))
+	var polls sync.WaitGroup
+	for index, member := range members {
+		polls.Go(func() { statuses[index], _ = s.pollMember(ctx, member) }) // A silent member is excluded.
+	}
+	polls.Wait()
 	var excludedIDs []uint64
-	for _, member := range members {
-		if !slices.ContainsFunc(writable, func(other *pb.Member) bool { return other.GetId() == member.GetId() }) {
+	for index, member := range members {
+		if !statuses[index].GetHasFreeSpace() {
 			excludedIDs = append(excludedIDs, member.GetId())
 		}
 	}

@@ -40,6 +40,14 @@ func (r *replica) GetBootID() uint64 {
 	return 0
 }
 
+// getBlockedBootID returns 0 unless a write waits for disk space.
+func (r *replica) getBlockedBootID() uint64 {
+	if status := r.Status(); status.IsDiskFull {
+		return status.BootID
+	}
+	return 0
+}
+
 // GetClock returns the applied log clock, or 0 if the state cannot be read.
 func (r *replica) GetClock() int64 { return r.getGlobal().GetClock() }
 

@@ -134,7 +134,7 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		Node: node, Membership: configuration.GetMembership(), MembershipIndex: membershipIndex, LeaderId: status.LeaderID, Term: status.Term,
 		TimeNs: time.Now().UnixNano(),
 		Clock:  global.GetClock(), FormatVersion: global.GetFormatVersion(), Settings: s.getSettings(), Padding: request.GetPadding(),
-		ErasedIndex: s.erasedIndex.Load(),
+		ErasedIndex: s.erasedIndex.Load(), HasFreeSpace: status.IsRecovered && !s.isDiskFull.Load(),
 	}
 	if revocations := s.revocations.Load(); revocations != nil {
 		if response.RevocationIndex = revocations.index; request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {
@@ -157,7 +157,7 @@ func (s *service) checkCaughtUp() error {
 	case !s.packs.IsRepaired():
 		return errors.New("packs are being repaired")
 	}
-	return nil
+	return s.packs.CheckDisk()
 }
 
 func (s *service) checkReady() error {

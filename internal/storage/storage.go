@@ -100,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 	packClient := packclient.New(httpClient, local, self.Zone)
 	config.Packs.Directory = filepath.Join(config.DataDirectory, packstore.DirectoryName)
 	config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = local.nodeID, local, packClient
-	config.Packs.OnRepaired = local.ClaimDataDirectory
+	config.Packs.OnRepaired, config.Packs.GetBlockedBootID = local.ClaimDataDirectory, local.getBlockedBootID
 	packs, err := packstore.Open(config.Packs)
 	if err != nil {
 		cancel()

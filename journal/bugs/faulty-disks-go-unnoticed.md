@@ -1,8 +1,8 @@
-# A faulty disk goes unnoticed
+# A node with a hung or unreadable disk stayed ready
 
-- **Status:** open.
-- **Found by:** an independent tester (a model), at 1e12859.
-- **Symptom:** A node with a hung or unreadable disk stays `ready`, and stops cold mounts, repair and another node's snapshot. One flipped bit in a `consensus` file keeps the cluster from starting. A rolling restart fails a large commit.
-- **Cause:** No probe does disk I/O, the `consensus` file has no checksum, and a restart expires a node's receipts, after which the upload starts again.
-- **Suggested fix:** Fail the probes while a disk operation is overdue, add a checksum, and replace only the expired receipts.
-- **Test:** `TestFlippedBitInTheConsensusFileIsTrusted` in `test/knownbugs`, as an expected failure.
+- **Found by:** an independent tester (a model), in the first release.
+- **Symptom:** A hung follower stopped repair, the removal of a dead node, and cold mounts. A leader with a read error in its state kept an emptied node from catching up.
+- **Cause:** No probe depended on the disk, and hung reads kept their slots, so the node answered `busy`, for which readers wait. A failed read for a snapshot was not reported.
+- **Fix:** While an operation on a shard's file is over 15 s old, the node fails its probes and `/readyz`, and answers `unavailable` in place of `busy`. A failed read for a snapshot stops the node.
+- **Cost:** A disk that is merely that slow counts as down for as long.
+- **Tests:** `TestNodeWithAHungDiskIsUnavailable`, `TestFailedReadForASnapshotStopsTheNode`.

@@ -1,8 +1,8 @@
-# A full disk or a quota stops nodes
+# A full disk or a quota stopped nodes
 
-- **Status:** open.
-- **Found by:** an independent tester (a model), at 1e12859.
-- **Symptom:** A node whose identity directory is full stops at a membership change. A quota ends a node. A full leader keeps leading while its followers have room only for the log. A node that starts on a full disk ignores SIGTERM, and one that is full of collected packs never finishes a snapshot.
-- **Cause:** `writeIdentity` has no reserve, `SpaceGuard` knows only `ENOSPC`, the handover asks who accepts shards, `pebble.Open` retries without end, and the sweep runs only after recovery.
-- **Suggested fix:** Preallocate a spare identity file, treat `EDQUOT` as `ENOSPC`, hand over by `isDiskFull`, open the store in a goroutine, and delete the old state when a download lacks room.
-- **Test:** `TestFullIdentityDiskStopsNodesAtAMembershipChange` in `test/knownbugs`, as an expected failure.
+- **Found by:** an independent tester (a model), in the first release.
+- **Symptom:** A full leader kept leading while its followers had room only for the log. A quota ended a node. A node that started on a full disk ignored SIGTERM and spun. One that was full of collected packs never finished a snapshot.
+- **Cause:** The handover asked who accepts shards. `SpaceGuard` knew only `ENOSPC`. Pebble retries a failed flush without end, also in `Open`. The sweep ran only after recovery.
+- **Fix:** Nodes report whether they would accept commits. `EDQUOT` counts as a full disk. A stopping node abandons an `Open` that waits for space. A node that waits for space asks another which of its layouts are unlisted, and deletes those.
+- **Cost:** A node of the first release is no target of a handover for lack of space.
+- **Tests:** `TestFullLeaderHandsOverToANodeWithRoomOnlyForTheLog`, `TestOpenOnAFullDiskEndsWithItsContext`, `TestBlockedNodeDeletesOnlyFilesThatCanNeverBeListed`.

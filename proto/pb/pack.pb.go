@@ -276,7 +276,9 @@ type GetStoreStatusResponse struct {
 	// The node has every shard that the catalog lists for it.
 	Repaired bool `protobuf:"varint,2,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// Set if only a lack of space keeps the node from being writable: the bytes that shards which replace larger ones may take.
-	ReserveBytes  *int64 `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3,oneof" json:"reserve_bytes,omitempty"`
+	ReserveBytes *int64 `protobuf:"varint,3,opt,name=reserve_bytes,json=reserveBytes,proto3,oneof" json:"reserve_bytes,omitempty"`
+	// The members that answered this node's latest probe. The first release leaves it empty.
+	ReachableIds  []uint64 `protobuf:"varint,4,rep,packed,name=reachable_ids,json=reachableIds,proto3" json:"reachable_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *GetStoreStatusResponse) GetReserveBytes() int64 {
 		return *x.ReserveBytes
 	}
 	return 0
+}
+
+func (x *GetStoreStatusResponse) GetReachableIds() []uint64 {
+	if x != nil {
+		return x.ReachableIds
+	}
+	return nil
 }
 
 type CheckShardRequest struct {
@@ -510,6 +519,112 @@ func (*MaintainStoreResponse) Descriptor() ([]byte, []int) {
 	return file_pack_proto_rawDescGZIP(), []int{8}
 }
 
+type FindUnlistedLayoutsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call fails unless the membership has this boot ID for the caller.
+	NodeId        uint64   `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	BootId        uint64   `protobuf:"varint,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	LayoutIds     [][]byte `protobuf:"bytes,3,rep,name=layout_ids,json=layoutIds,proto3" json:"layout_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindUnlistedLayoutsRequest) Reset() {
+	*x = FindUnlistedLayoutsRequest{}
+	mi := &file_pack_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindUnlistedLayoutsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindUnlistedLayoutsRequest) ProtoMessage() {}
+
+func (x *FindUnlistedLayoutsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pack_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindUnlistedLayoutsRequest.ProtoReflect.Descriptor instead.
+func (*FindUnlistedLayoutsRequest) Descriptor() ([]byte, []int) {
+	return file_pack_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindUnlistedLayoutsRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FindUnlistedLayoutsRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *FindUnlistedLayoutsRequest) GetLayoutIds() [][]byte {
+	if x != nil {
+		return x.LayoutIds
+	}
+	return nil
+}
+
+type FindUnlistedLayoutsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexes into layout_ids.
+	Positions     []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindUnlistedLayoutsResponse) Reset() {
+	*x = FindUnlistedLayoutsResponse{}
+	mi := &file_pack_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindUnlistedLayoutsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindUnlistedLayoutsResponse) ProtoMessage() {}
+
+func (x *FindUnlistedLayoutsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pack_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindUnlistedLayoutsResponse.ProtoReflect.Descriptor instead.
+func (*FindUnlistedLayoutsResponse) Descriptor() ([]byte, []int) {
+	return file_pack_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FindUnlistedLayoutsResponse) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 var File_pack_proto protoreflect.FileDescriptor
 
 const file_pack_proto_rawDesc = "" +
@@ -535,11 +650,12 @@ const file_pack_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\a \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\"\x17\n" +
-	"\x15GetStoreStatusRequest\"\x8c\x01\n" +
+	"\x15GetStoreStatusRequest\"\xb1\x01\n" +
 	"\x16GetStoreStatusResponse\x12\x1a\n" +
 	"\bwritable\x18\x01 \x01(\bR\bwritable\x12\x1a\n" +
 	"\brepaired\x18\x02 \x01(\bR\brepaired\x12(\n" +
-	"\rreserve_bytes\x18\x03 \x01(\x03H\x00R\freserveBytes\x88\x01\x01B\x10\n" +
+	"\rreserve_bytes\x18\x03 \x01(\x03H\x00R\freserveBytes\x88\x01\x01\x12#\n" +
+	"\rreachable_ids\x18\x04 \x03(\x04R\freachableIdsB\x10\n" +
 	"\x0e_reserve_bytes\"N\n" +
 	"\x11CheckShardRequest\x12#\n" +
 	"\x04pack\x18\x01 \x01(\v2\x0f.snapws.v1.PackR\x04pack\x12\x14\n" +
@@ -548,13 +664,21 @@ const file_pack_proto_rawDesc = "" +
 	"\x14MaintainStoreRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x14\n" +
 	"\x05sweep\x18\x02 \x01(\bR\x05sweep\"\x17\n" +
-	"\x15MaintainStoreResponse2\xd7\x02\n" +
+	"\x15MaintainStoreResponse\"m\n" +
+	"\x1aFindUnlistedLayoutsRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
+	"\aboot_id\x18\x02 \x01(\x04R\x06bootId\x12\x1d\n" +
+	"\n" +
+	"layout_ids\x18\x03 \x03(\fR\tlayoutIds\";\n" +
+	"\x1bFindUnlistedLayoutsResponse\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\rR\tpositions2\xbd\x03\n" +
 	"\vPackService\x12R\n" +
 	"\rResolveChunks\x12\x1f.snapws.v1.ResolveChunksRequest\x1a .snapws.v1.ResolveChunksResponse\x12U\n" +
 	"\x0eGetStoreStatus\x12 .snapws.v1.GetStoreStatusRequest\x1a!.snapws.v1.GetStoreStatusResponse\x12I\n" +
 	"\n" +
 	"CheckShard\x12\x1c.snapws.v1.CheckShardRequest\x1a\x1d.snapws.v1.CheckShardResponse\x12R\n" +
-	"\rMaintainStore\x12\x1f.snapws.v1.MaintainStoreRequest\x1a .snapws.v1.MaintainStoreResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\rMaintainStore\x12\x1f.snapws.v1.MaintainStoreRequest\x1a .snapws.v1.MaintainStoreResponse\x12d\n" +
+	"\x13FindUnlistedLayouts\x12%.snapws.v1.FindUnlistedLayoutsRequest\x1a&.snapws.v1.FindUnlistedLayoutsResponseB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_pack_proto_rawDescOnce sync.Once
@@ -568,39 +692,43 @@ func file_pack_proto_rawDescGZIP() []byte {
 	return file_pack_proto_rawDescData
 }
 
-var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_pack_proto_goTypes = []any{
-	(*PutShardResponse)(nil),       // 0: snapws.v1.PutShardResponse
-	(*ResolveChunksRequest)(nil),   // 1: snapws.v1.ResolveChunksRequest
-	(*ResolveChunksResponse)(nil),  // 2: snapws.v1.ResolveChunksResponse
-	(*GetStoreStatusRequest)(nil),  // 3: snapws.v1.GetStoreStatusRequest
-	(*GetStoreStatusResponse)(nil), // 4: snapws.v1.GetStoreStatusResponse
-	(*CheckShardRequest)(nil),      // 5: snapws.v1.CheckShardRequest
-	(*CheckShardResponse)(nil),     // 6: snapws.v1.CheckShardResponse
-	(*MaintainStoreRequest)(nil),   // 7: snapws.v1.MaintainStoreRequest
-	(*MaintainStoreResponse)(nil),  // 8: snapws.v1.MaintainStoreResponse
-	(*Shard)(nil),                  // 9: snapws.v1.Shard
-	(*Membership)(nil),             // 10: snapws.v1.Membership
-	(*Pack)(nil),                   // 11: snapws.v1.Pack
-	(*InlineChunk)(nil),            // 12: snapws.v1.InlineChunk
+	(*PutShardResponse)(nil),            // 0: snapws.v1.PutShardResponse
+	(*ResolveChunksRequest)(nil),        // 1: snapws.v1.ResolveChunksRequest
+	(*ResolveChunksResponse)(nil),       // 2: snapws.v1.ResolveChunksResponse
+	(*GetStoreStatusRequest)(nil),       // 3: snapws.v1.GetStoreStatusRequest
+	(*GetStoreStatusResponse)(nil),      // 4: snapws.v1.GetStoreStatusResponse
+	(*CheckShardRequest)(nil),           // 5: snapws.v1.CheckShardRequest
+	(*CheckShardResponse)(nil),          // 6: snapws.v1.CheckShardResponse
+	(*MaintainStoreRequest)(nil),        // 7: snapws.v1.MaintainStoreRequest
+	(*MaintainStoreResponse)(nil),       // 8: snapws.v1.MaintainStoreResponse
+	(*FindUnlistedLayoutsRequest)(nil),  // 9: snapws.v1.FindUnlistedLayoutsRequest
+	(*FindUnlistedLayoutsResponse)(nil), // 10: snapws.v1.FindUnlistedLayoutsResponse
+	(*Shard)(nil),                       // 11: snapws.v1.Shard
+	(*Membership)(nil),                  // 12: snapws.v1.Membership
+	(*Pack)(nil),                        // 13: snapws.v1.Pack
+	(*InlineChunk)(nil),                 // 14: snapws.v1.InlineChunk
 }
 var file_pack_proto_depIdxs = []int32{
-	9,  // 0: snapws.v1.PutShardResponse.receipt:type_name -> snapws.v1.Shard
-	10, // 1: snapws.v1.PutShardResponse.membership:type_name -> snapws.v1.Membership
-	11, // 2: snapws.v1.ResolveChunksResponse.packs:type_name -> snapws.v1.Pack
-	12, // 3: snapws.v1.ResolveChunksResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	10, // 4: snapws.v1.ResolveChunksResponse.membership:type_name -> snapws.v1.Membership
-	11, // 5: snapws.v1.CheckShardRequest.pack:type_name -> snapws.v1.Pack
+	11, // 0: snapws.v1.PutShardResponse.receipt:type_name -> snapws.v1.Shard
+	12, // 1: snapws.v1.PutShardResponse.membership:type_name -> snapws.v1.Membership
+	13, // 2: snapws.v1.ResolveChunksResponse.packs:type_name -> snapws.v1.Pack
+	14, // 3: snapws.v1.ResolveChunksResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	12, // 4: snapws.v1.ResolveChunksResponse.membership:type_name -> snapws.v1.Membership
+	13, // 5: snapws.v1.CheckShardRequest.pack:type_name -> snapws.v1.Pack
 	1,  // 6: snapws.v1.PackService.ResolveChunks:input_type -> snapws.v1.ResolveChunksRequest
 	3,  // 7: snapws.v1.PackService.GetStoreStatus:input_type -> snapws.v1.GetStoreStatusRequest
 	5,  // 8: snapws.v1.PackService.CheckShard:input_type -> snapws.v1.CheckShardRequest
 	7,  // 9: snapws.v1.PackService.MaintainStore:input_type -> snapws.v1.MaintainStoreRequest
-	2,  // 10: snapws.v1.PackService.ResolveChunks:output_type -> snapws.v1.ResolveChunksResponse
-	4,  // 11: snapws.v1.PackService.GetStoreStatus:output_type -> snapws.v1.GetStoreStatusResponse
-	6,  // 12: snapws.v1.PackService.CheckShard:output_type -> snapws.v1.CheckShardResponse
-	8,  // 13: snapws.v1.PackService.MaintainStore:output_type -> snapws.v1.MaintainStoreResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
+	9,  // 10: snapws.v1.PackService.FindUnlistedLayouts:input_type -> snapws.v1.FindUnlistedLayoutsRequest
+	2,  // 11: snapws.v1.PackService.ResolveChunks:output_type -> snapws.v1.ResolveChunksResponse
+	4,  // 12: snapws.v1.PackService.GetStoreStatus:output_type -> snapws.v1.GetStoreStatusResponse
+	6,  // 13: snapws.v1.PackService.CheckShard:output_type -> snapws.v1.CheckShardResponse
+	8,  // 14: snapws.v1.PackService.MaintainStore:output_type -> snapws.v1.MaintainStoreResponse
+	10, // 15: snapws.v1.PackService.FindUnlistedLayouts:output_type -> snapws.v1.FindUnlistedLayoutsResponse
+	11, // [11:16] is the sub-list for method output_type
+	6,  // [6:11] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -620,7 +748,7 @@ func file_pack_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pack_proto_rawDesc), len(file_pack_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1840,7 +1840,9 @@ type GetNodeStatusResponse struct {
 	// Since version 2. This node's wall clock.
 	TimeNs int64 `protobuf:"varint,30,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	// The finish_index of the last purge that this node has erased from its files.
-	ErasedIndex   uint64 `protobuf:"varint,20,opt,name=erased_index,json=erasedIndex,proto3" json:"erased_index,omitempty"`
+	ErasedIndex uint64 `protobuf:"varint,20,opt,name=erased_index,json=erasedIndex,proto3" json:"erased_index,omitempty"`
+	// As the leader, this node would have the free space to accept commits.
+	HasFreeSpace  bool `protobuf:"varint,21,opt,name=has_free_space,json=hasFreeSpace,proto3" json:"has_free_space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1964,6 +1966,13 @@ func (x *GetNodeStatusResponse) GetErasedIndex() uint64 {
 		return x.ErasedIndex
 	}
 	return 0
+}
+
+func (x *GetNodeStatusResponse) GetHasFreeSpace() bool {
+	if x != nil {
+		return x.HasFreeSpace
+	}
+	return false
 }
 
 type CollectRequest struct {
@@ -2456,7 +2465,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
 	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apaddingB\x19\n" +
-	"\x17_known_revocation_index\"\xef\x03\n" +
+	"\x17_known_revocation_index\"\x95\x04\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -2473,7 +2482,8 @@ const file_storage_proto_rawDesc = "" +
 	" \x03(\tR\frevokedNames\x12\x18\n" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x17\n" +
 	"\atime_ns\x18\x1e \x01(\x03R\x06timeNs\x12!\n" +
-	"\ferased_index\x18\x14 \x01(\x04R\verasedIndex\".\n" +
+	"\ferased_index\x18\x14 \x01(\x04R\verasedIndex\x12$\n" +
+	"\x0ehas_free_space\x18\x15 \x01(\bR\fhasFreeSpace\".\n" +
 	"\x0eCollectRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"2\n" +
 	"\x0fCollectResponse\x12\x1f\n" +

@@ -6,6 +6,7 @@ package packclient
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,8 @@ type Cluster interface {
 
 // Client is safe for concurrent use.
 type Client struct {
+	// reportedMembership came with the latest receipt, so it has recent boot IDs.
+	reportedMembership atomic.Pointer[pb.Membership]
 	// RetryTimeout is how long a call repeats failed requests without any progress. Set it before the first call.
 	RetryTimeout time.Duration
 	// WaitingReadClient carries the reads that a run waits for, so that they find an idle connection. Set it before the first call.

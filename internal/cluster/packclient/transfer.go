@@ -67,11 +67,15 @@ func (c *Client) putShard(ctx context.Context, member *pb.Member, header pack.Sh
 	if isLargeUpload(header) {
 		request.Header.Set("Expect", "100-continue") // Otherwise each refusal costs the link a full socket buffer.
 	}
-	if owner, ok := ctx.Value(ownerKey{}).(string); ok {
-		request.Header.Set(OwnerHeader, owner)
-	}
 	if ctx.Value(reserveKey{}) != nil {
 		request.Header.Set(ReserveHeader, "1")
+	}
+	return c.requestReceipt(member, header, request)
+}
+
+func (c *Client) requestReceipt(member *pb.Member, header pack.ShardHeader, request *http.Request) (*pb.PutShardResponse, error) {
+	if owner, ok := request.Context().Value(ownerKey{}).(string); ok {
+		request.Header.Set(OwnerHeader, owner)
 	}
 	response := &pb.PutShardResponse{}
 	if err := c.sendRequest(member, request, func(received *http.Response) error { return readMessage(received.Body, response) }); err != nil {
@@ -80,6 +84,7 @@ func (c *Client) putShard(ctx context.Context, member *pb.Member, header pack.Sh
 	if receipt := response.GetReceipt(); receipt.GetNodeId() != member.GetId() || receipt.GetIndex() != header.ID.Index {
 		return nil, apierror.New(apierror.Unavailable, "node %s with ID %d returned the receipt {%v}", member.GetName(), member.GetId(), receipt)
 	}
+	c.reportedMembership.Store(response.GetMembership())
 	return response, nil
 }
 

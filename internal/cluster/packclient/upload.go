@@ -109,6 +109,7 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 		return nil, err
 	}
 	var records []*pb.Pack
+	callContext := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for len(frames) > 0 {
@@ -140,6 +141,7 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	c.renewReceipts(callContext, records)
 	return records, nil
 }
 

@@ -22,7 +22,7 @@ const (
 	diskSizeDivisor = 50
 )
 
-// SpaceGuard is a file system on which a write does not fail with ENOSPC, after which Pebble cannot continue.
+// SpaceGuard is a file system on which a write does not fail with ENOSPC or EDQUOT, after which Pebble cannot continue.
 // The first such write deletes a reserve file. If that is not enough, writes wait for free space.
 //
 // A failed fsync is never repeated, because the kernel may have dropped the dirty pages.
@@ -97,10 +97,15 @@ func (g *SpaceGuard) releaseReserve() {
 	}
 }
 
-// retryWrite repeats write while it fails with ENOSPC.
+// IsDiskFull reports whether err is due to a full disk or an exhausted quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// retryWrite repeats write while it fails for lack of space.
 func (g *SpaceGuard) retryWrite(write func() error) error {
 	err := write()
-	for attempt := 0; errors.Is(err, syscall.ENOSPC); attempt++ {
+	for attempt := 0; IsDiskFull(err); attempt++ {
 		g.releaseReserve()
 		if attempt == 1 {
 			if g.waitingCount.Add(1) == 1 {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -197,12 +198,11 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	n.hasOwnerFile.Store(hasOwnerFile)
 	n.unflushedBytes = n.drawCheckpointOffset()
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
-	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
 	n.space = pebblefs.NewSpaceGuard(n.lifetime, config.fs, config.DataDirectory, diskReserveBytes)
-	n.store, err = store.Open(store.Options{FS: n.space, Directory: config.DataDirectory, CacheBytes: config.CacheBytes, OnFailure: n.stop})
-	if err != nil {
+	if n.store, err = n.openStore(ctx); err != nil {
 		return nil, err
 	}
+	defer context.AfterFunc(ctx, func() { n.stop(ErrStopped) })()
 	defer func() {
 		if err != nil {
 			err = errors.Join(fmt.Errorf("load the Raft state in %q: %w", config.DataDirectory, err), n.store.Close())
@@ -251,6 +251,30 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	n.publishStatus(replica.Status{})
 	n.publishApplied(applied)
 	return n, nil
+}
+
+// openStore abandons an open that waits for disk space when ctx ends. It cannot cancel it: Pebble retries a failed flush without end or delay.
+func (n *Node) openStore(ctx context.Context) (*store.Store, error) {
+	var databases *store.Store
+	opened := make(chan error, 1)
+	go func() {
+		var err error
+		databases, err = store.Open(store.Options{FS: n.space, Directory: n.config.DataDirectory, CacheBytes: n.config.CacheBytes, OnFailure: n.stop})
+		opened <- err
+	}()
+	for ctx.Err() == nil || !n.space.IsWaiting() {
+		select {
+		case err := <-opened:
+			return databases, err
+		case <-time.After(replica.TickInterval):
+		}
+	}
+	go func() {
+		if <-opened == nil {
+			_ = databases.Close() // Nothing was written to them.
+		}
+	}()
+	return nil, fmt.Errorf("stopped while opening the Raft databases: %w", syscall.ENOSPC)
 }
 
 // Run runs the node until ctx ends or its disk fails. It then hands over leadership, if it can, and

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -19,6 +20,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/pack"
+	"github.com/quillfern/snapws/internal/platform/pebblefs"
 )
 
 const (
@@ -45,6 +47,7 @@ type shardDirectory struct {
 	fail    context.CancelCauseFunc
 	// reservedBytes is the size of the writes in progress.
 	reservedBytes atomic.Int64
+	monitor       diskMonitor
 
 	mutex sync.Mutex
 	// isLocked has the shards that are being written or deleted.
@@ -58,7 +61,7 @@ type shardDirectory struct {
 
 func openShardDirectory(fileSystem vfs.FS, path string, onDamage func()) (*shardDirectory, error) {
 	d := &shardDirectory{
-		fs: fileSystem, path: path, onDamage: onDamage,
+		fs: fileSystem, path: path, onDamage: onDamage, monitor: diskMonitor{timeout: defaultDiskTimeout, startTimes: map[*time.Time]struct{}{}},
 		isLocked: map[pack.ShardID]bool{}, isDamaged: map[pack.ShardID]bool{}, storedClocks: map[pack.ShardID]int64{}, owners: map[pack.ShardID]string{},
 	}
 	d.failure, d.fail = context.WithCancelCause(context.Background())
@@ -147,6 +150,24 @@ func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, u
 	return clock, nil
 }
 
+// renewReceipt records a receipt at clock, if the shard is stored with header.
+func (d *shardDirectory) renewReceipt(header pack.ShardHeader, clock int64) error {
+	unlock, ok := d.lockShard(header.ID)
+	if !ok {
+		return apierror.New(apierror.Busy, "shard %s is being written or deleted", header.ID)
+	}
+	defer unlock()
+	return d.readShard(header.ID, func(stored pack.ShardHeader, _ io.ReaderAt) error {
+		if stored != header || !d.hasShard(header) {
+			return apierror.New(apierror.NotFound, "shard %s is damaged or belongs to another pack", header.ID)
+		}
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.storedClocks[header.ID] = max(clock, d.storedClocks[header.ID])
+		return nil
+	})
+}
+
 // writeShardOfPack stores the shard that header names, given the data of the whole pack.
 func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, header pack.ShardHeader, check fileCheck, getClock func() int64) error {
 	shards, err := layout.EncodeShards(data)
@@ -162,12 +183,14 @@ func (d *shardDirectory) writeShardOfPack(layout pack.Layout, data []byte, heade
 }
 
 func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source io.Reader, check fileCheck) error {
+	finish := d.monitor.startOperation()
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	finish()
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := header.CopyFile(&writebackWriter{file: file}, source); err != nil {
+	if err := header.CopyFile(&writebackWriter{file: file, monitor: &d.monitor}, source); err != nil {
 		return err
 	}
 	if check != nil {
@@ -175,8 +198,9 @@ func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source 
 			return err
 		}
 	}
+	defer d.monitor.startOperation()()
 	err = file.Sync()
-	if err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) { // Delayed allocation reports a full disk here, for this file only.
+	if err != nil && !pebblefs.IsDiskFull(err) { // Delayed allocation reports a full disk here, for this file only.
 		d.fail(fmt.Errorf("fsync %q: %w", path, err))
 	}
 	if header.GetFileSize() >= minUncachedSize {
@@ -188,10 +212,12 @@ func (d *shardDirectory) writeFile(path string, header pack.ShardHeader, source 
 // writebackWriter starts the writeback of a file's pages as they are written.
 type writebackWriter struct {
 	file                vfs.File
+	monitor             *diskMonitor
 	offset, flushOffset int64
 }
 
 func (w *writebackWriter) Write(data []byte) (int, error) {
+	defer w.monitor.startOperation()()
 	count, err := w.file.Write(data)
 	if w.offset += int64(count); err == nil && w.offset-w.flushOffset >= writebackInterval {
 		w.flushOffset = w.offset &^ 4095 // Rewriting a page under writeback would wait for it.
@@ -201,6 +227,7 @@ func (w *writebackWriter) Write(data []byte) (int, error) {
 }
 
 func (d *shardDirectory) syncDirectory(path string) error {
+	defer d.monitor.startOperation()()
 	directory, err := d.fs.OpenDir(path)
 	if err != nil {
 		return err
@@ -219,21 +246,23 @@ func (d *shardDirectory) readShard(shardID pack.ShardID, read func(pack.ShardHea
 			d.markDamaged(shardID, err)
 		}
 	}()
+	finish := d.monitor.startOperation()
 	file, err := d.fs.Open(d.getPath(shardID))
+	finish()
 	if errors.Is(err, fs.ErrNotExist) {
 		return apierror.New(apierror.NotFound, "shard %s is missing", shardID)
 	} else if err != nil {
 		return fileError{err}
 	}
 	defer file.Close()
-	header, err := pack.ReadShardHeader(io.NewSectionReader(fileErrorReader{file}, 0, int64(pack.ShardHeaderSize)), shardID)
+	header, err := pack.ReadShardHeader(io.NewSectionReader(fileErrorReader{file, &d.monitor}, 0, int64(pack.ShardHeaderSize)), shardID)
 	if err != nil {
 		return err
 	}
 	if header.GetFileSize() >= minUncachedSize {
-		return read(header, fileErrorReader{bypassPageCache(file)})
+		return read(header, fileErrorReader{bypassPageCache(file), &d.monitor})
 	}
-	return read(header, fileErrorReader{file})
+	return read(header, fileErrorReader{file, &d.monitor})
 }
 
 // fileError is a failure of a shard's file, as opposed to one of the connection that receives its data.
@@ -241,10 +270,14 @@ type fileError struct{ error }
 
 func (e fileError) Unwrap() error { return e.error }
 
-// fileErrorReader returns each error other than io.EOF as a fileError.
-type fileErrorReader struct{ file io.ReaderAt }
+// fileErrorReader returns each error other than io.EOF as a fileError, and reports each read to monitor.
+type fileErrorReader struct {
+	file    io.ReaderAt
+	monitor *diskMonitor
+}
 
 func (r fileErrorReader) ReadAt(destination []byte, offset int64) (int, error) {
+	defer r.monitor.startOperation()()
 	count, err := r.file.ReadAt(destination, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		err = fileError{err}

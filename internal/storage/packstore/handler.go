@@ -39,6 +39,7 @@ func (s *Store) Handler() http.Handler {
 	mux.Handle(pbconnect.PackServiceResolveChunksProcedure, rpcHandler)
 	mux.Handle(ServicePath, transport.RequireRole(identity.Storage, rpcHandler))
 	mux.HandleFunc("PUT "+packclient.ShardPathPrefix+"{shard}", s.handlePut)
+	mux.HandleFunc("POST "+packclient.ShardPathPrefix+"{shard}", s.handleConfirm)
 	mux.HandleFunc("GET "+packclient.ShardPathPrefix+"{shard}", s.handleGet)
 	return mux
 }
@@ -46,15 +47,43 @@ func (s *Store) Handler() http.Handler {
 func (s *Store) handlePut(writer http.ResponseWriter, request *http.Request) {
 	body := &timedReader{controller: http.NewResponseController(writer), source: request.Body}
 	receipt, err := s.receiveShard(request, body)
-	if err == nil {
-		writeMessage(writer, http.StatusOK, &pb.PutShardResponse{Receipt: receipt, Membership: s.config.Replica.GetMembership()})
-		return
-	}
 	if apierror.HasCode(err, apierror.NoSpace) {
 		// A client that is still sending can see a reset connection instead of the response, and would retry.
 		_, _ = io.CopyN(io.Discard, body, 2*pack.MaxSize)
 	}
-	writeError(writer, err)
+	s.writeReceipt(writer, receipt, err)
+}
+
+func (s *Store) handleConfirm(writer http.ResponseWriter, request *http.Request) {
+	receipt, err := s.confirmShard(request, &timedReader{controller: http.NewResponseController(writer), source: request.Body})
+	s.writeReceipt(writer, receipt, err)
+}
+
+func (s *Store) writeReceipt(writer http.ResponseWriter, receipt *pb.Shard, err error) {
+	if err != nil {
+		writeError(writer, err)
+		return
+	}
+	writeMessage(writer, http.StatusOK, &pb.PutShardResponse{Receipt: receipt, Membership: s.config.Replica.GetMembership()})
+}
+
+// confirmShard returns a receipt of this boot for the stored shard whose header is in body.
+func (s *Store) confirmShard(request *http.Request, body io.Reader) (*pb.Shard, error) {
+	shardID, idErr := pack.ParseShardID(request.PathValue("shard"))
+	header, headerErr := pack.ReadShardHeader(body, shardID)
+	if err := cmp.Or(idErr, headerErr); err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
+	}
+	bootID, err := s.checkWritable()
+	if err != nil {
+		return nil, err
+	}
+	clock := s.config.Replica.GetClock()
+	if err := s.shards.renewReceipt(header, clock); err != nil {
+		return nil, err
+	}
+	s.shards.setOwner(shardID, request.Header.Get(packclient.OwnerHeader))
+	return &pb.Shard{NodeId: s.config.NodeID, Index: shardID.Index, BootId: bootID, StoredClock: clock}, nil
 }
 
 func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, error) {
@@ -147,7 +176,7 @@ func (s *Store) sendRange(request *http.Request, responseHeader http.Header, bod
 	}
 	release, err := class.admitRequest(request.Context())
 	if err != nil {
-		return err
+		return cmp.Or(s.CheckDisk(), err) // A reader waits for a busy node, and replaces an unavailable one.
 	}
 	defer release()
 	return s.shards.readShard(shardID, func(header pack.ShardHeader, file io.ReaderAt) error {

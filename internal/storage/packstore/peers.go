@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 type peerMonitor struct {
 	mutex  sync.Mutex
 	states map[uint64]peerState
+	// reachableIDs is the result of the latest periodic probe.
+	reachableIDs []uint64
 	// clock is the latest log clock, first seen at clockTime.
 	clock     int64
 	clockTime time.Time
@@ -34,7 +37,7 @@ type peerMonitor struct {
 type peerState struct {
 	// status is nil if the latest probe failed.
 	status *pb.GetStoreStatusResponse
-	// seenTime is that of the latest successful probe, or of the first probe.
+	// seenTime is that of the first probe, or of the latest in which this node or half of the others reached the member.
 	seenTime time.Time
 }
 
@@ -47,17 +50,53 @@ func (m *peerMonitor) isClockBehind(clock int64) bool {
 	return time.Since(m.clockTime) > maxClockStall
 }
 
+func (m *peerMonitor) getReachableIDs() []uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reachableIDs
+}
+
+func (m *peerMonitor) setReachable(members []*pb.Member) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.reachableIDs = nil
+	for _, member := range members {
+		m.reachableIDs = append(m.reachableIDs, member.GetId())
+	}
+}
+
+// isReachedByOthers reports whether half of the nodes that report their probes reach nodeID. The caller holds the mutex.
+// Two members that are cut only from each other would otherwise replace each other's layouts without end.
+func (m *peerMonitor) isReachedByOthers(nodeID uint64) bool {
+	reporterCount, reachingCount := 0, 0
+	for _, state := range m.states {
+		if reachableIDs := state.status.GetReachableIds(); len(reachableIDs) > 0 {
+			if reporterCount++; slices.Contains(reachableIDs, nodeID) {
+				reachingCount++
+			}
+		}
+	}
+	return reachingCount > 0 && 2*reachingCount >= reporterCount
+}
+
 // monitorPeers wakes placement whenever the membership or a member's state changes.
 func (s *Store) monitorPeers(ctx context.Context) {
 	previous := ""
 	for delay := time.Duration(0); wakeup(nil).wait(ctx, delay); delay = probeInterval {
-		s.probePeers(ctx)
-		view := s.getClusterView()
+		view := s.probeAndPublish(ctx)
 		if current := fmt.Sprint(view.membership, view.isCounted, len(view.writable), view.isStable, view.isRepaired); current != previous {
 			previous = current
 			s.placementWakeup.signal()
 		}
 	}
+}
+
+// probeAndPublish is probePeers, and lets the other members see the result.
+func (s *Store) probeAndPublish(ctx context.Context) clusterView {
+	s.probePeers(ctx)
+	view := s.getClusterView()
+	s.peers.setReachable(view.reachable)
+	return view
 }
 
 // probePeers records the status of every member.
@@ -86,6 +125,11 @@ func (s *Store) probePeers(parent context.Context) {
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
 	maps.DeleteFunc(s.peers.states, func(nodeID uint64, _ peerState) bool { return redundancy.FindMember(membership, nodeID) == nil })
+	for nodeID, state := range s.peers.states {
+		if state.status == nil && s.peers.isReachedByOthers(nodeID) {
+			s.peers.states[nodeID] = peerState{seenTime: time.Now()}
+		}
+	}
 }
 
 // clusterView is the input of placement.

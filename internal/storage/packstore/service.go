@@ -52,9 +52,12 @@ func (s service) GetStoreStatus(context.Context, *pb.GetStoreStatusRequest) (*pb
 	if s.store.config.Replica.GetBootID() == 0 {
 		return nil, apierror.New(apierror.Unavailable, "the node has not caught up with the log")
 	}
+	if err := s.store.CheckDisk(); err != nil {
+		return nil, err
+	}
 	_, writableErr := s.store.checkWritable()
 	available, withReserve, diskErr := s.store.shards.getAvailableBytes()
-	status := &pb.GetStoreStatusResponse{Repaired: s.store.IsRepaired()}
+	status := &pb.GetStoreStatusResponse{Repaired: s.store.IsRepaired(), ReachableIds: s.store.peers.getReachableIDs()}
 	if writableErr == nil && diskErr == nil {
 		if status.Writable = available >= pack.MaxSize; !status.Writable {
 			status.ReserveBytes = &withReserve

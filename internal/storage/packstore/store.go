@@ -92,6 +92,8 @@ type Config struct {
 	FS           vfs.FS
 	// OnRepaired, if not nil, is called whenever a pass has found every shard that the catalog lists for this node.
 	OnRepaired func()
+	// GetBlockedBootID, if not nil, returns this boot's ID while the log or the state waits for disk space, and otherwise 0.
+	GetBlockedBootID func() uint64
 }
 
 // Store is safe for concurrent use.
@@ -157,6 +159,7 @@ func (s *Store) Run(ctx context.Context) error {
 		func() { s.repeatPass(ctx, "local repair", s.localWakeup, s.maintainLocalShards) },
 		func() { s.repeatPass(ctx, "placement", s.placementWakeup, s.maintainPlacement) },
 		func() { s.scrubShards(ctx) },
+		func() { s.reclaimWhileBlocked(ctx) },
 	} {
 		group.Go(func() error {
 			loop()

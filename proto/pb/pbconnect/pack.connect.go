@@ -44,6 +44,9 @@ const (
 	// PackServiceMaintainStoreProcedure is the fully-qualified name of the PackService's MaintainStore
 	// RPC.
 	PackServiceMaintainStoreProcedure = "/snapws.v1.PackService/MaintainStore"
+	// PackServiceFindUnlistedLayoutsProcedure is the fully-qualified name of the PackService's
+	// FindUnlistedLayouts RPC.
+	PackServiceFindUnlistedLayoutsProcedure = "/snapws.v1.PackService/FindUnlistedLayouts"
 )
 
 // PackServiceClient is a client for the snapws.v1.PackService service.
@@ -56,6 +59,8 @@ type PackServiceClient interface {
 	CheckShard(context.Context, *pb.CheckShardRequest) (*pb.CheckShardResponse, error)
 	// Runs this node's share of re-encoding or of the sweep, and waits for it.
 	MaintainStore(context.Context, *pb.MaintainStoreRequest) (*pb.MaintainStoreResponse, error)
+	// Tells a node whose own catalog is out of date which of its layouts no pack has. It is linearizable.
+	FindUnlistedLayouts(context.Context, *pb.FindUnlistedLayoutsRequest) (*pb.FindUnlistedLayoutsResponse, error)
 }
 
 // NewPackServiceClient constructs a client for the snapws.v1.PackService service. By default, it
@@ -93,15 +98,22 @@ func NewPackServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(packServiceMethods.ByName("MaintainStore")),
 			connect.WithClientOptions(opts...),
 		),
+		findUnlistedLayouts: connect.NewClient[pb.FindUnlistedLayoutsRequest, pb.FindUnlistedLayoutsResponse](
+			httpClient,
+			baseURL+PackServiceFindUnlistedLayoutsProcedure,
+			connect.WithSchema(packServiceMethods.ByName("FindUnlistedLayouts")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // packServiceClient implements PackServiceClient.
 type packServiceClient struct {
-	resolveChunks  *connect.Client[pb.ResolveChunksRequest, pb.ResolveChunksResponse]
-	getStoreStatus *connect.Client[pb.GetStoreStatusRequest, pb.GetStoreStatusResponse]
-	checkShard     *connect.Client[pb.CheckShardRequest, pb.CheckShardResponse]
-	maintainStore  *connect.Client[pb.MaintainStoreRequest, pb.MaintainStoreResponse]
+	resolveChunks       *connect.Client[pb.ResolveChunksRequest, pb.ResolveChunksResponse]
+	getStoreStatus      *connect.Client[pb.GetStoreStatusRequest, pb.GetStoreStatusResponse]
+	checkShard          *connect.Client[pb.CheckShardRequest, pb.CheckShardResponse]
+	maintainStore       *connect.Client[pb.MaintainStoreRequest, pb.MaintainStoreResponse]
+	findUnlistedLayouts *connect.Client[pb.FindUnlistedLayoutsRequest, pb.FindUnlistedLayoutsResponse]
 }
 
 // ResolveChunks calls snapws.v1.PackService.ResolveChunks.
@@ -140,6 +152,15 @@ func (c *packServiceClient) MaintainStore(ctx context.Context, req *pb.MaintainS
 	return nil, err
 }
 
+// FindUnlistedLayouts calls snapws.v1.PackService.FindUnlistedLayouts.
+func (c *packServiceClient) FindUnlistedLayouts(ctx context.Context, req *pb.FindUnlistedLayoutsRequest) (*pb.FindUnlistedLayoutsResponse, error) {
+	response, err := c.findUnlistedLayouts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PackServiceHandler is an implementation of the snapws.v1.PackService service.
 type PackServiceHandler interface {
 	// Finds chunks of a workspace. A chunk that it does not have is not_found.
@@ -150,6 +171,8 @@ type PackServiceHandler interface {
 	CheckShard(context.Context, *pb.CheckShardRequest) (*pb.CheckShardResponse, error)
 	// Runs this node's share of re-encoding or of the sweep, and waits for it.
 	MaintainStore(context.Context, *pb.MaintainStoreRequest) (*pb.MaintainStoreResponse, error)
+	// Tells a node whose own catalog is out of date which of its layouts no pack has. It is linearizable.
+	FindUnlistedLayouts(context.Context, *pb.FindUnlistedLayoutsRequest) (*pb.FindUnlistedLayoutsResponse, error)
 }
 
 // NewPackServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -183,6 +206,12 @@ func NewPackServiceHandler(svc PackServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(packServiceMethods.ByName("MaintainStore")),
 		connect.WithHandlerOptions(opts...),
 	)
+	packServiceFindUnlistedLayoutsHandler := connect.NewUnaryHandlerSimple(
+		PackServiceFindUnlistedLayoutsProcedure,
+		svc.FindUnlistedLayouts,
+		connect.WithSchema(packServiceMethods.ByName("FindUnlistedLayouts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/snapws.v1.PackService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PackServiceResolveChunksProcedure:
@@ -193,6 +222,8 @@ func NewPackServiceHandler(svc PackServiceHandler, opts ...connect.HandlerOption
 			packServiceCheckShardHandler.ServeHTTP(w, r)
 		case PackServiceMaintainStoreProcedure:
 			packServiceMaintainStoreHandler.ServeHTTP(w, r)
+		case PackServiceFindUnlistedLayoutsProcedure:
+			packServiceFindUnlistedLayoutsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -216,4 +247,8 @@ func (UnimplementedPackServiceHandler) CheckShard(context.Context, *pb.CheckShar
 
 func (UnimplementedPackServiceHandler) MaintainStore(context.Context, *pb.MaintainStoreRequest) (*pb.MaintainStoreResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.PackService.MaintainStore is not implemented"))
+}
+
+func (UnimplementedPackServiceHandler) FindUnlistedLayouts(context.Context, *pb.FindUnlistedLayoutsRequest) (*pb.FindUnlistedLayoutsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.PackService.FindUnlistedLayouts is not implemented"))
 }

@@ -41,7 +41,13 @@ func (s *Store) ExportTable(snapshot pebble.Reader, startKey []byte, maxBytes in
 	}
 	lastLevel := len(s.stateOptions.Levels) - 1
 	table := sstable.NewWriter(streamWritable{output}, s.stateOptions.MakeWriterOptions(lastLevel, s.state.TableFormat()))
-	defer func() { err = errors.Join(err, iterator.Close(), table.Close()) }()
+	defer func() {
+		readErr := iterator.Close()
+		if readErr != nil { // Members download only from the leader, so this one must not go on leading.
+			s.onFailure(fmt.Errorf("read the state for a snapshot: %w", readErr))
+		}
+		err = errors.Join(err, readErr, table.Close())
+	}()
 	nextKey = stateEndKey
 	for byteCount, isValid := 0, iterator.First(); isValid; isValid = iterator.Next() {
 		if byteCount >= maxBytes {
