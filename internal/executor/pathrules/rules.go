@@ -31,7 +31,7 @@ type Rules struct {
 // New validates and compiles the rules, which may be nil.
 func New(message *pb.PathRules) (*Rules, error) {
 	atomic, regenerable := slices.Concat(DefaultAtomic, message.GetAtomic()), slices.Concat(DefaultRegenerable, message.GetRegenerable())
-	if count := max(len(atomic), len(regenerable), len(message.GetExclude())); count > maxGlobCount {
+	if count := max(len(message.GetAtomic()), len(message.GetRegenerable()), len(message.GetExclude())); count > maxGlobCount {
 		return nil, apierror.New(apierror.LimitExceeded, "a path rule has %d globs, and the limit is %d", count, maxGlobCount)
 	}
 	rules := &Rules{}
