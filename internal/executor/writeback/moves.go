@@ -43,11 +43,14 @@ func (m *merger) getMoveSources() map[contentKey][]manifest.Entry {
 
 // findAncestor returns the entry from which both sides' files derive. That is the source of a move if both
 // sides moved it here, or if one did and the other moved and edited it. Otherwise it is c.before.
+// A rename keeps the modification time, which tells it from a write of equal bytes.
 func (m *merger) findAncestor(c change, upstream manifest.Entry) manifest.Entry {
 	if c.before.Size == 0 || slices.Equal(c.after.Chunks, upstream.Chunks) {
 		for _, entry := range []manifest.Entry{c.after, upstream} {
-			if sources := m.getMoveSources()[getContentKey(entry)]; len(sources) > 0 {
-				return sources[0]
+			for _, source := range m.getMoveSources()[getContentKey(entry)] {
+				if source.ModifiedNanos == entry.ModifiedNanos {
+					return source
+				}
 			}
 		}
 	}

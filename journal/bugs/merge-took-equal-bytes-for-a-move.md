@@ -1,0 +1,9 @@
+# A merge took equal bytes for a move
+
+**Found by** an independent tester (a model). Both runs deleted a scratch file that held `ok`. One appended `ok` to an empty log, and the other `failed`. `--merge union` saved only `failed`.
+
+**Cause.** A file with the bytes of one that both sides had deleted counted as its move, so the other side's file counted as an edit of it, and won.
+
+**Fix.** A move must also keep the modification time. **Cost.** The same move on both sides conflicts if one side copied the file, or if its time was advanced past a build output.
+
+**Test.** `TestEqualContentAloneIsNoMove` in `test/writeback`.

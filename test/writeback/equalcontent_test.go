@@ -1,0 +1,28 @@
+package writeback
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestEqualContentAloneIsNoMove(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		start := func(path, theirLine, ourLine string) (*workspace, *run) {
+			w := newWorkspace(t, cluster, "echo ok > health; touch -d 2020-01-01 health; touch results.log")
+			r := w.mount(0, "rm health; echo "+ourLine+" >> "+path)
+			w.change("rm health; echo " + theirLine + " >> " + path)
+			return w, r
+		}
+		for _, lines := range [][2]string{{"ok", "failed"}, {"failed", "ok"}} {
+			w, r := start("results.log", lines[0], lines[1])
+			r.commit(union)
+			require.Equal(t, files{"results.log": lines[0] + "\n" + lines[1] + "\n"}, w.readHead())
+			_, r = start("new.txt", lines[0], lines[1])
+			r.failCommit(text, client.ErrConflict)
+		}
+	})
+}
