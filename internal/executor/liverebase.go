@@ -204,7 +204,7 @@ func (r *liveRebase) update(ctx context.Context, plan *writeback.LivePlan, updat
 	}
 	if err == nil {
 		err = r.freeze(ctx, func(processIDs []int) error {
-			if err := cmp.Or(plan.CheckCurrent(ctx), updater.CheckUnused(plan.From, processIDs)); err != nil {
+			if err := cmp.Or(plan.CheckCurrent(ctx), updater.CheckUnused(plan.From, plan.GroupFiles, processIDs)); err != nil {
 				return err
 			}
 			isStarted, err := updater.Apply()

@@ -59,6 +59,15 @@ var rebaseScripts = map[string]string{
 		snapws rebase m --live
 		equals "$(cat m/kept/a m/other | xargs) $(list_changes m)" "2 2 "`,
 
+	"OpenMemberOfAChangedGroupBlocks": createMount + `
+		upstream 'echo 1 >data.duckdb'; snapws rebase m --live
+		start_run 'exec 3<>data.duckdb; ready'
+		upstream 'echo transaction >data.duckdb.wal'
+		fails busy snapws rebase m --live
+		test ! -e m/data.duckdb.wal
+		stop_run
+		snapws rebase m --live; test -e m/data.duckdb.wal`,
+
 	"WriterOfOtherFilesDoesNotBlock": createMount + `
 		start_run 'touch $TOP/ready; while :; do echo line >>kept/log; echo >kept/scratch; rm kept/scratch; done'
 		for value in 2 3 4; do

@@ -36,11 +36,12 @@ func (u *Updater) CheckDirectoriesUnused(tree manifest.Tree) error {
 	return files.CheckAllProcesses()
 }
 
-// CheckUnused returns busy if an entry of tree that would vanish is open, or is mapped by one of the frozen processes or their working directory.
-func (u *Updater) CheckUnused(tree manifest.Tree, processIDs []int) error {
+// CheckUnused returns busy if an entry of tree that would vanish, or one of dependentFiles, is open,
+// or is mapped by one of the frozen processes or their working directory.
+func (u *Updater) CheckUnused(tree manifest.Tree, dependentFiles []manifest.Entry, processIDs []int) error {
 	var files usage.FileSet
-	vanishing := u.listVanishing(tree)
-	for _, entry := range vanishing {
+	entries := append(u.listVanishing(tree), dependentFiles...)
+	for _, entry := range entries {
 		if err := u.addFile(&files, entry); err != nil {
 			return err
 		}
@@ -48,9 +49,9 @@ func (u *Updater) CheckUnused(tree manifest.Tree, processIDs []int) error {
 	if err := files.CheckProcesses(processIDs); err != nil {
 		return err
 	}
-	for _, entry := range vanishing {
+	for _, entry := range entries {
 		if entry.Kind == manifest.File && u.isOpen(entry.Path) {
-			return apierror.New(apierror.Busy, "%q is open in a process outside the run's cgroup, and the rebase must change it", entry.Path)
+			return apierror.New(apierror.Busy, "%q is open in a process outside the run's cgroup, and the rebase must change it or its atomic group", entry.Path)
 		}
 	}
 	return nil

@@ -33,6 +33,8 @@ type LivePlan struct {
 	isChanged, isAncestor map[string]bool
 	// groups are the atomic groups and Git directories of those paths.
 	groups []*pathrules.Group
+	// GroupFiles are the mount's files in those atomic groups. A program that has one open would miss the change of another.
+	GroupFiles []manifest.Entry
 }
 
 // baseWithTree shows other modification times than its Base.
@@ -163,12 +165,23 @@ func (p *LivePlan) findGroups(ctx context.Context) error {
 		}
 		if directory, ok := classifier.FindGitDirectory(path); ok {
 			groups[directory] = pathrules.NewSubtreeGroup(directory)
-		} else if group := classifier.Classify(path).Group; group != nil {
+		} else if group := classifier.Classify(path).Group; group != nil && groups["/"+group.GetKey()] == nil {
 			groups["/"+group.GetKey()] = group
+			p.addGroupFiles(group)
 		}
 	}
 	p.groups = slices.Collect(maps.Values(groups))
 	return classifier.readErr
+}
+
+func (p *LivePlan) addGroupFiles(group *pathrules.Group) {
+	for root := range group.AllRoots(p.From) {
+		for _, entry := range slices.AppendSeq([]manifest.Entry{root}, p.From.Descendants(root.Path)) {
+			if entry.Kind == manifest.File {
+				p.GroupFiles = append(p.GroupFiles, entry)
+			}
+		}
+	}
 }
 
 // HasSteps reports whether the mount's files must change.
