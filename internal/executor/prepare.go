@@ -17,6 +17,8 @@ const (
 	preparationIntervalPerMount = 10 * time.Millisecond
 	// The interval after a scan is at least this multiple of its duration, if it found a change, and if it found none.
 	changedIntervalFactor, unchangedIntervalFactor = 2, 50
+	// maxUnchangedInterval keeps one stalled scan from suspending the preparation of its mount for minutes.
+	maxUnchangedInterval = 20 * time.Second
 	// failureInterval is the interval after a failure.
 	failureInterval = 2 * time.Second
 )
@@ -76,6 +78,14 @@ func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
 	}
 }
 
+// getScanInterval returns the least time after a scan that took duration.
+func getScanInterval(duration time.Duration, isChanged bool) time.Duration {
+	if isChanged {
+		return changedIntervalFactor * duration
+	}
+	return max(changedIntervalFactor*duration, min(unchangedIntervalFactor*duration, maxUnchangedInterval))
+}
+
 // prepareCommit hashes, uploads and watches the mount's finished files, unless a call uses the mount. It returns the least time until the next call.
 func (m *mount) prepareCommit(ctx context.Context, uploadsEarly bool) (interval time.Duration, _ error) {
 	select {
@@ -100,9 +110,7 @@ func (m *mount) prepareCommit(ctx context.Context, uploadsEarly bool) (interval 
 		return 0, err
 	}
 	defer capture.Close()
-	if interval = changedIntervalFactor * time.Since(startTime); !isChanged {
-		interval = unchangedIntervalFactor * time.Since(startTime)
-	}
+	interval = getScanInterval(time.Since(startTime), isChanged)
 	if uploadsEarly {
 		if err := m.commitState.UploadEarly(ctx, capture); err != nil {
 			return 0, err

@@ -13,6 +13,7 @@ func TestChoicesLoseNothingUnnamed(t *testing.T) {
 	runInParallel(t, map[string]func(*testing.T, *testcluster.Cluster){
 		"ours below a file": testOursBelowUpstreamFile, "theirs below a file": testTheirsBelowOwnFile,
 		"empty path": testEmptyPathIsRefused, "merge beside a group": testMergeBesideChosenGroup,
+		"path below a new link": testSelectedPathBelowNewLink,
 	})
 }
 
@@ -56,4 +57,11 @@ func testMergeBesideChosenGroup(t *testing.T, cluster *testcluster.Cluster) {
 	w.change("sed -i '1i upstream' index/README; echo upstream > index/a.seg")
 	r.rebase(client.RebaseOptions{Merge: client.MergeText, Ours: []string{"index/a.seg"}})
 	require.Equal(t, files{"index/README": "upstream\n1\n2\n3\n4\n5\nown\n", "index/a.seg": "own\n"}, r.readFiles())
+}
+
+func testSelectedPathBelowNewLink(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "mkdir memory; echo 1 > memory/notes")
+	r := w.mount(0, "mv memory store; ln -s store memory; echo 2 >> memory/notes")
+	r.failCommit(client.CommitOptions{Paths: []string{"memory/notes"}}, client.ErrInvalidArgument)
+	require.Equal(t, files{"memory/notes": "1\n"}, w.readHead())
 }

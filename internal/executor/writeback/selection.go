@@ -91,7 +91,7 @@ func (l *CommitState) CapturePaths(ctx context.Context, mount snapshot.Mount, op
 // extendSelection adds the groups that the selected changes of capture need.
 func (l *CommitState) extendSelection(ctx context.Context, capture *snapshot.Capture, selection *pathSelection) (isExtended bool, _ error) {
 	for ancestor := range selection.isAncestor {
-		if capture.Tree.Get(ancestor).Kind == manifest.Symlink && l.savedTree.Get(ancestor).Kind != manifest.Directory {
+		if capture.Tree.Get(ancestor).Kind == manifest.Symlink {
 			return false, apierror.New(apierror.InvalidArgument, "a path to commit leads through the symbolic link %q: name its target instead", ancestor)
 		}
 	}
