@@ -112,7 +112,7 @@ Its data stays in the directory. A mount with unsaved changes returns at the nex
 			}
 			return a.printApplied(map[string]any{"kept_paths": keptPaths}, func(out *textWriter) {
 				for _, path := range keptPaths {
-					out.printLine("%s was busy or has unsaved changes, and returns at the next 'dev up'", formatPath(path))
+					out.printLine("%s was busy or may have unsaved changes, and returns at the next 'dev up'", formatPath(path))
 				}
 				if cluster == nil {
 					out.printLine("There is no cluster in %s", formatPath(directory))

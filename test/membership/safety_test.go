@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -108,4 +109,14 @@ func TestLeaderProposesNoRecordThatReadersRefuse(t *testing.T) {
 		require.True(t, apierror.HasCode(err, apierror.InvalidArgument), err)
 		require.ErrorContains(t, err, "pack record")
 	}
+}
+
+func TestDoctorOnAStorageNodeChecksTheCurrentMembers(t *testing.T) {
+	f := startFixture(t, testcluster.Config{ExecutorCount: 1})
+	f.changeMembership(f.Storage[0], "remove", f.Storage[2].Name)
+	f.Storage[2].Kill()
+	testcluster.WaitUntil(t, "doctor checks the two members only", func() bool {
+		output, _ := f.RunCLI(f.Executors[0], "doctor", "--json", "--identity-dir", f.Storage[0].IdentityDirectory)
+		return strings.Contains(output, f.Storage[1].Address) && !strings.Contains(output, f.Storage[2].Address)
+	})
 }

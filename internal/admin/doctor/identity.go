@@ -16,6 +16,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/executor"
 	"github.com/quillfern/snapws/internal/platform/socketpath"
+	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -54,6 +55,11 @@ func checkIdentity(ctx context.Context, config Config) []Check {
 
 // listStorageNodes prefers the membership that the node has saved, as the node does.
 func listStorageNodes(config Config) (members []*pb.Member, err error) {
+	if config.Identity.Directory != "" {
+		if known, _ := consensus.ReadKnownMembership(config.Identity.Directory); known != nil { // Without it, the node uses the list below too.
+			return known.GetMembers(), nil
+		}
+	}
 	for _, directory := range []string{config.DataDirectory, config.Identity.Directory} {
 		var membership *pb.Membership
 		if directory == "" {

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quillfern/snapws/internal/admin/backup"
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
@@ -82,7 +84,21 @@ func (a *Authority) IssueIdentity(directory string, subject identity.Subject, va
 	if err := a.Issue(directory, subject, validity); err != nil {
 		return err
 	}
-	return identity.WriteMembership(directory, a.Membership)
+	return identity.WriteMembership(directory, a.buildNodeMembership(directory, subject.Name))
+}
+
+// buildNodeMembership returns the CA's list for a node. If RegisterMember gave its address to another node, which may
+// never have joined, the node keeps its own entry from directory: it cannot start without one.
+func (a *Authority) buildNodeMembership(directory, name string) *pb.Membership {
+	hasName := func(member *pb.Member) bool { return member.GetName() == name }
+	previous, _ := identity.ReadMembership(directory) // A new identity has none.
+	index := slices.IndexFunc(previous.GetMembers(), hasName)
+	if index < 0 || slices.ContainsFunc(a.Membership.GetMembers(), hasName) {
+		return a.Membership
+	}
+	own, membership := previous.GetMembers()[index], proto.CloneOf(a.Membership)
+	membership.Members = append(slices.DeleteFunc(membership.Members, func(other *pb.Member) bool { return other.GetAddress() == own.GetAddress() }), own)
+	return membership
 }
 
 // GetNodeDirectory returns where the operator's copy of a node's identity is kept.

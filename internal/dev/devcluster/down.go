@@ -12,12 +12,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
 )
 
 // unmountTimeout bounds the orderly unmounting on one executor.
@@ -31,8 +33,8 @@ func (c *Cluster) IsDown() bool {
 	return err == nil
 }
 
-// Down unmounts everything and stops all nodes. It returns the mounts that were busy or had unsaved
-// changes. Their content is kept, and they return at the next Start, as do those of a dead executor.
+// Down unmounts everything and stops all nodes. It returns the mounts that were busy, had unsaved
+// changes or belong to a dead executor. Their content is kept, and they return at the next Start.
 func (c *Cluster) Down(ctx context.Context) (keptPaths []string, err error) {
 	lock, err := lockDirectory(ctx, c.Directory)
 	if err != nil {
@@ -44,35 +46,59 @@ func (c *Cluster) Down(ctx context.Context) (keptPaths []string, err error) {
 	keptPaths = []string{}
 	var mutex sync.Mutex
 	err = errors.Join(err, forEachNode(c.GetNodes(identity.Executor), func(node *Node) error {
-		unmountSaved(ctx, node.Socket, func(path string) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			keptPaths = append(keptPaths, path)
-		})
-		return node.Stop(ctx)
+		paths, listErr := unmountSaved(ctx, node.Socket)
+		err := node.Stop(ctx)
+		if err == nil && listErr != nil {
+			paths, err = listStoredMounts(node.DataDirectory)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		keptPaths = append(keptPaths, paths...)
+		return err
 	}))
 	slices.Sort(keptPaths)
+	keptPaths = slices.Compact(keptPaths)
 	err = errors.Join(err, forEachNode(c.GetNodes(identity.Storage), func(node *Node) error { return node.Stop(ctx) }))
 	return keptPaths, errors.Join(err, c.detachKernelMounts(), os.WriteFile(c.getDownMarker(), nil, 0o644))
 }
 
-func unmountSaved(ctx context.Context, socket string, reportKept func(path string)) {
+// unmountSaved returns the mounts that stay. It fails if the executor does not list its mounts.
+func unmountSaved(ctx context.Context, socket string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, unmountTimeout)
 	defer cancel()
 	executor := client.New(socket)
 	defer executor.Close()
-	mounts, _ := executor.ListMounts(ctx) // A dead executor's mounts are detached later.
+	mounts, err := executor.ListMounts(ctx)
+	keptPaths := make([]string, len(mounts))
 	var group errgroup.Group
 	group.SetLimit(16)
-	for _, mount := range mounts {
+	for index, mount := range mounts {
 		group.Go(func() error {
 			if err := executor.Unmount(ctx, mount.Path, client.UnmountOptions{}); err != nil && !errors.Is(err, client.ErrNotFound) {
-				reportKept(mount.Path)
+				keptPaths[index] = mount.Path
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // No task returns an error.
+	return slices.DeleteFunc(keptPaths, func(path string) bool { return path == "" }), err
+}
+
+// listStoredMounts returns the directories of the mounts that a stopped executor will recover.
+func listStoredMounts(dataDirectory string) (paths []string, err error) {
+	directory := filepath.Join(dataDirectory, "state")
+	if _, err := os.Stat(directory); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	store, err := mountstore.Open(vfs.Default, directory)
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := store.Load()
+	for _, mount := range mounts {
+		paths = append(paths, string(mount.Record.GetDirectory()))
+	}
+	return paths, errors.Join(err, store.Close())
 }
 
 // detachKernelMounts detaches the mounts that are inside an executor's data directory or are built from one.

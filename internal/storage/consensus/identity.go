@@ -92,6 +92,12 @@ func writeGenesis(dataDirectory string, genesis *pb.AppliedState, load StateLoad
 	}
 }
 
+// ReadKnownMembership returns the last membership that the storage node saved, or nil if it has saved none.
+func ReadKnownMembership(identityDirectory string) (*pb.Membership, error) {
+	identity, err := readKnown(identityDirectory)
+	return identity.GetKnown().GetConfiguration().GetMembership(), err
+}
+
 // loadKnownConfiguration returns the stored configuration, or else the configured addresses.
 func loadKnownConfiguration(config Config) (known *pb.KnownConfiguration, isStored bool, err error) {
 	identity, err := readKnown(config.IdentityDirectory)

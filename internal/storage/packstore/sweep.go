@@ -2,7 +2,9 @@ package packstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/format/id"
@@ -67,7 +69,7 @@ func (s *Store) sweepShards(ctx context.Context) error {
 			if record := currentRecords[layoutID]; record != nil && (!isExpired(s.shards.getStoredClock(shardID)) || !s.isIntactElsewhere(ctx, record)) {
 				continue
 			}
-			if err := s.shards.removeShardIf(shardID, isExpired); err != nil {
+			if err := s.shards.removeShardIf(shardID, isExpired); err != nil && !errors.Is(err, fs.ErrNotExist) { // An erasure or reclaimSpace came first.
 				return fmt.Errorf("sweep shard %s: %w", shardID, err)
 			}
 		}
