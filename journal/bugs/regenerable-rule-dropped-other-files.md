@@ -1,12 +1,13 @@
 # The rule for regenerable files dropped files that were no outputs
 
-**Found by** an independent tester (a model), in three cases of plain use.
+**Found by** an independent tester (a model), in four cases of plain use.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
 | `mv results.csv build/` and any concurrent commit: exit 0, and the file was in no generation. | The target was omitted as a stale output, and the deletion of its source was saved. | The target of a move from a path that is not regenerable is saved, and conflicts like any file. |
 | `put` of a regenerable path on an old base exited 0 and saved nothing. | The same omission. | Likewise. |
 | After storage omitted a new `__pycache__`, a rebase conflicted on the next file in it. | Omitted paths count as saved, so the head seemed to have deleted them. | The rebase drops such a change, and lists it. |
+| After storage omitted the replacement of a directory by a file, deleting that file made every commit `invalid_argument`. | Storage still had the directory's children. | The commit repeats their omitted deletions. |
 
 **Rejected.** Restoring the omitted directory in the rebase. Its `CACHEDIR.TAG` was omitted too, so its files would then be saved as sources.
 

@@ -26,3 +26,15 @@ func TestEqualContentAloneIsNoMove(t *testing.T) {
 		}
 	})
 }
+
+func TestChoiceKeepsAnUnrelatedFileOfEqualContent(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, choice := range []client.RebaseOptions{chooseOurs("scratch"), chooseTheirs("scratch")} {
+			w := newWorkspace(t, cluster, "echo ok > scratch; touch -d 2020-01-01 scratch")
+			r := w.mount(0, "rm scratch; echo ok > own")
+			w.change("rm scratch; echo ok > upstream")
+			r.rebase(choice)
+			require.Equal(t, files{"own": "ok\n", "upstream": "ok\n"}, r.readFiles())
+		}
+	})
+}

@@ -14,6 +14,7 @@ func TestOnlyOutputsAreOmitted(t *testing.T) {
 	runInParallel(t, map[string]func(*testing.T, *testcluster.Cluster){
 		"moved source": testSourceMovedToRegenerablePath, "moved source in a merge": testMovedSourceInDeletedDirectory,
 		"rebase after an omission": testRebaseAfterOmission, "put": testPutOfRegenerablePath,
+		"deletion after an omitted replacement": testDeletionAfterOmittedReplacement,
 	})
 }
 
@@ -62,4 +63,13 @@ func testPutOfRegenerablePath(t *testing.T, cluster *testcluster.Cluster) {
 	requireCode(t, putFile("build/a"), client.ErrConflict)
 	require.NoError(t, putFile("build/d/b"))
 	require.Equal(t, files{"build/a": "2\n", "build/d/b": "3\n"}, w.readHead())
+}
+
+func testDeletionAfterOmittedReplacement(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "mkdir -p build/app; echo 1 > build/app/a").setRules(regenerableBuild)
+	r := w.mount(0, "rm -r build/app; echo 2 > build/app")
+	w.change("echo 1 > other")
+	r.commit(plain)
+	r.execute("rm build/app; echo 3 > source").commit(plain)
+	require.Equal(t, files{"build/": "", "other": "1\n", "source": "3\n"}, w.readHead())
 }

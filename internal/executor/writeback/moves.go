@@ -96,8 +96,12 @@ func (m *merger) mergeMoves() {
 		if sharedCount := len(ourTargets[key]) - len(onlyOurs); len(onlyOurs) == 0 || len(onlyTheirs) == 0 || sharedCount >= len(sources) {
 			continue
 		}
-		// A choice drops the other side's name only if the content identifies it, and it replaced no file.
-		isUnambiguous := len(sources) == 1 && len(onlyOurs) == 1 && len(onlyTheirs) == 1 && (sources[0].Size > 0 || sources[0].Target != "")
+		// A choice drops the other side's name only if the content and the time identify it, it is in no group, and it replaced no file.
+		isRenamed := func(target manifest.Entry) bool {
+			return target.ModifiedNanos == sources[0].ModifiedNanos && m.rules.FindAtomicGroup(target.Path) == nil
+		}
+		isUnambiguous := len(sources) == 1 && len(onlyOurs) == 1 && len(onlyTheirs) == 1 && (sources[0].Size > 0 || sources[0].Target != "") &&
+			isRenamed(m.capture.Tree.Get(onlyOurs[0])) && isRenamed(m.head.Get(onlyTheirs[0]))
 		for _, source := range sources {
 			switch choice := m.getChoice(source.Path); {
 			case !m.isDeletedTwice[source.Path]:

@@ -221,7 +221,9 @@ func (c *commit) addDirectoryTimes() {
 func (c *commit) addOmittedDeletions() {
 	isRemoved := map[string]bool{}
 	for change := range c.changes.all() {
-		isRemoval := change.before.Kind == manifest.Directory && change.after.Kind != manifest.Directory
+		// Storage may still have a directory where it omitted the mount's change.
+		mayBeDirectory := change.before.Kind == manifest.Directory || c.saved[change.after.Path].diverged
+		isRemoval := mayBeDirectory && change.after.Kind != manifest.Directory
 		if isRemoval && c.times.getRole(change.after) != roleRegenerable && !c.isGitChange(change) {
 			isRemoved[change.after.Path] = true
 		}
