@@ -11,3 +11,4 @@
 | It lacked a fork of version 1 whose generation 1 was collected | Only that generation's message named the source. | Such a workspace is listed if it referenced a shared pack later. | `TestPurgeListsAForkOfVersion1WithoutItsFirstGeneration` |
 | `delete --purge` was `not_found` for a deleted workspace | The name led only to the last one, which was recovered. | The plan searches for the one before. | `TestPurgeFindsAnOlderDeletedWorkspace` |
 | A repeated `restore` was `invalid_argument` | It compared the message of its generation, which was purged. | It does so only for a result without a description. | `TestRepeatOfAPurgedRestoreIsReplayed` |
+| `remaining` was empty while a fork made during the purge kept the secret's pack | A fork copies all that a layer stores, and the copies were listed once. | Such a fork is erased too. A purge is `busy` if a fork started to copy after its plan. | `TestPurgeErasesAForkThatCopiesTheWorkspaceMeanwhile`, `TestForkIsErasedIfItCopiesAPurgedBase` |

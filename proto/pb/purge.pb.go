@@ -303,7 +303,9 @@ type PurgeWorkspace struct {
 	BeforeGeneration uint64           `protobuf:"varint,2,opt,name=before_generation,json=beforeGeneration,proto3" json:"before_generation,omitempty"`
 	Copies           []*WorkspaceCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	// The name that the request gave. The workspace must still have it.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// The log index at which copies was listed.
+	PlannedIndex  uint64 `protobuf:"varint,5,opt,name=planned_index,json=plannedIndex,proto3" json:"planned_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +366,13 @@ func (x *PurgeWorkspace) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *PurgeWorkspace) GetPlannedIndex() uint64 {
+	if x != nil {
+		return x.PlannedIndex
+	}
+	return 0
 }
 
 // A workspace that copied chunks or references to packs from the purged one, which included those of its history.
@@ -864,12 +873,13 @@ const file_purge_proto_rawDesc = "" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10generation_count\x18\x03 \x01(\x03R\x0fgenerationCount\">\n" +
 	"\x19ListContentHoldersRequest\x12!\n" +
-	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xa6\x01\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xcb\x01\n" +
 	"\x0ePurgeWorkspace\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x120\n" +
 	"\x06copies\x18\x03 \x03(\v2\x18.snapws.v1.WorkspaceCopyR\x06copies\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"i\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12#\n" +
+	"\rplanned_index\x18\x05 \x01(\x04R\fplannedIndex\"i\n" +
 	"\rWorkspaceCopy\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x125\n" +
 	"\x17is_of_purged_generation\x18\x02 \x01(\bR\x14isOfPurgedGeneration\"Q\n" +

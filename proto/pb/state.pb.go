@@ -622,6 +622,10 @@ type WorkspaceRecord struct {
 	PurgedBefore uint64 `protobuf:"varint,52,opt,name=purged_before,json=purgedBefore,proto3" json:"purged_before,omitempty"`
 	// The layers of its source that a fork copied instead of inheriting them.
 	CopiedLayers []*BaseReference `protobuf:"bytes,53,rep,name=copied_layers,json=copiedLayers,proto3" json:"copied_layers,omitempty"`
+	// The log index at which a fork last started to copy this workspace.
+	CopiedIndex uint64 `protobuf:"varint,54,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	// Set while a fork is being built from a layer that still stores purged content.
+	CopiesPurgedContent bool `protobuf:"varint,55,opt,name=copies_purged_content,json=copiesPurgedContent,proto3" json:"copies_purged_content,omitempty"`
 	// Set with WORKSPACE_STATUS_CHECKPOINT.
 	Checkpoint *CheckpointRecord `protobuf:"bytes,60,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// For a live fork with a TTL: when it is deleted, on the log clock and as an estimate of the wall time.
@@ -834,6 +838,20 @@ func (x *WorkspaceRecord) GetCopiedLayers() []*BaseReference {
 		return x.CopiedLayers
 	}
 	return nil
+}
+
+func (x *WorkspaceRecord) GetCopiedIndex() uint64 {
+	if x != nil {
+		return x.CopiedIndex
+	}
+	return 0
+}
+
+func (x *WorkspaceRecord) GetCopiesPurgedContent() bool {
+	if x != nil {
+		return x.CopiesPurgedContent
+	}
+	return false
 }
 
 func (x *WorkspaceRecord) GetCheckpoint() *CheckpointRecord {
@@ -2302,7 +2320,7 @@ const file_state_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x8c\t\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xe3\t\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2330,7 +2348,9 @@ const file_state_proto_rawDesc = "" +
 	"\tmax_bytes\x182 \x01(\x03R\bmaxBytes\x12!\n" +
 	"\fstored_bytes\x183 \x01(\x03R\vstoredBytes\x12#\n" +
 	"\rpurged_before\x184 \x01(\x04R\fpurgedBefore\x12=\n" +
-	"\rcopied_layers\x185 \x03(\v2\x18.snapws.v1.BaseReferenceR\fcopiedLayers\x12;\n" +
+	"\rcopied_layers\x185 \x03(\v2\x18.snapws.v1.BaseReferenceR\fcopiedLayers\x12!\n" +
+	"\fcopied_index\x186 \x01(\x04R\vcopiedIndex\x122\n" +
+	"\x15copies_purged_content\x187 \x01(\bR\x13copiesPurgedContent\x12;\n" +
 	"\n" +
 	"checkpoint\x18< \x01(\v2\x1b.snapws.v1.CheckpointRecordR\n" +
 	"checkpoint\x12!\n" +

@@ -74,6 +74,7 @@ func (t *transaction) startFork(
 	layers := listLayers(source, generation)
 	if len(generation.KeyedSum) == 0 {
 		workspace.CopiedLayers = layers
+		t.registerCopy(workspace)
 		return progress // The generation predates the digest key, and copying it computes the sum.
 	}
 	if layers[0].RowCount == 0 {
@@ -91,6 +92,7 @@ func (t *transaction) startFork(
 		stage.Progress.Totals = &pb.Totals{Digest: base.Info.Digest, EntryCount: base.Info.EntryCount, TotalBytes: base.Info.TotalBytes, KeyedSum: base.KeyedSum}
 	}
 	t.addBasePins(workspace, 1)
+	t.registerCopy(workspace)
 	return progress
 }
 

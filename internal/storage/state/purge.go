@@ -65,6 +65,9 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 	if err := cmp.Or(validatePurge(workspace, purge.BeforeGeneration), t.checkUnheld(workspace, purge.BeforeGeneration)); err != nil {
 		return nil, err
 	}
+	if workspace.CopiedIndex > purge.PlannedIndex {
+		return nil, apierror.New(apierror.Busy, "workspace %q was forked while its purge was planned", workspace.Name)
+	}
 	for _, copied := range purge.Copies {
 		if t.getWorkspace(copied.WorkspaceId).GetStatus() == statusBuilding {
 			return nil, apierror.New(apierror.Busy, "workspace %q is being forked", workspace.Name)
@@ -89,6 +92,24 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 	}
 	t.discardWorkspace(workspace)
 	return &pb.Result{}, nil
+}
+
+// registerCopy follows the start of a fork, which copies all that its copied layers store. If that includes
+// purged content, the fork is erased too once it is published. It reads and saves the records of those layers.
+func (t *transaction) registerCopy(fork *pb.WorkspaceRecord) {
+	for _, reference := range fork.CopiedLayers {
+		layer := t.getWorkspace(reference.WorkspaceId)
+		layer.CopiedIndex = t.global.Index
+		t.saveWorkspace(layer)
+		if record := t.getPurge(layer.Id); record != nil && record.FinishIndex == 0 {
+			fork.CopiesPurgedContent, record.Copies = true, append(record.Copies, &pb.WorkspaceCopy{WorkspaceId: fork.Id})
+			t.savePurge(record, 0)
+		}
+		for range t.scanBackward(makeKey(tableBasePin, layer.Id), encodeNumber(layer.PurgedBefore)) {
+			fork.CopiesPurgedContent = true
+			break
+		}
+	}
 }
 
 // purgeHiddenBases has the bases whose content only forks can read erased when those release them.

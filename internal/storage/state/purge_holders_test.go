@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,4 +101,39 @@ func TestPurgeDropsWhatAMountCommittedBeforeItsRebase(t *testing.T) {
 		mount m w +rebase => 3`)
 	finishPurge(t, s.Cluster, "w", 3)
 	require.False(t, isSecretStored(t, s.Cluster))
+}
+
+func TestPurgeErasesAForkThatCopiesTheWorkspaceMeanwhile(t *testing.T) {
+	c := statetest.NewAtVersion1(t) // A fork of a generation of version 1 copies its source.
+	createWithSecret(c, "w")
+	c.RaiseFormatVersion()
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", BeforeGeneration: 3})
+	require.NoError(t, err)
+	c.Fork("w", 3, "unplanned")
+	requireCode(t, apierror.Busy, c.Apply(statetest.NewCommand(plan.Operation)))
+
+	_, result := applyPurge(t, c, "w", 3)
+	requireCode(t, "", result)
+	c.Fork("w", 3, "pending")
+	require.Empty(t, finishPurge(t, c, "w", 3).Forks)
+	require.False(t, isSecretStored(t, c))
+}
+
+func TestForkIsErasedIfItCopiesAPurgedBase(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("0", "a=1")
+	for index := range 3 {
+		c.Fork(fmt.Sprint(index), 0, fmt.Sprint(index+1))
+		c.Commit(fmt.Sprint(index+1), statetest.NewDelta(fmt.Sprintf("file%d=1", index)))
+	}
+	c.Commit("3", statetest.NewDelta("secret="+secret))
+	c.Fork("3", 0, "holder")
+	head := c.Commit("3", statetest.NewDelta("-secret"))
+	c.Fork("3", 0, "4")
+	c.Commit("4", statetest.NewDelta("b=1", "c=1", "d=1"))
+	require.Equal(t, []string{"holder"}, finishPurge(t, c, "3", head).Forks)
+	c.Fork("4", 0, "copy") // It has too many bases, so it copies "4" and "3".
+	finishPurge(t, c, "holder", 0)
+	require.Empty(t, finishPurge(t, c, "3", head).Forks)
+	require.False(t, isSecretStored(t, c))
 }

@@ -50,7 +50,9 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		}
 		plan.GenerationCount++
 	}
-	plan.Operation = &pb.PurgeWorkspace{WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, Copies: v.listCopies(workspace, before)}
+	plan.Operation = &pb.PurgeWorkspace{
+		WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, Copies: v.listCopies(workspace, before), PlannedIndex: v.getGlobal().Index,
+	}
 	return plan, nil
 }
 
@@ -165,6 +167,8 @@ func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, e
 	for _, relatedID := range relatedIDs {
 		if record := v.getPurge(relatedID); record != nil {
 			records = append(records, record)
+		} else if v.getWorkspace(relatedID).GetCopiesPurgedContent() {
+			records = append(records, &pb.PurgeRecord{}) // Its erasure has not started yet.
 		}
 	}
 	for _, record := range records {

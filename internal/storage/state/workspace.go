@@ -129,6 +129,10 @@ func (t *transaction) publishWorkspace(r request, workspace *pb.WorkspaceRecord,
 	if workspace.Debt != nil {
 		workspace.Debt.PackCount = 0 // These packs are already in path order.
 	}
+	if workspace.CopiesPurgedContent {
+		workspace.CopiesPurgedContent = false
+		t.startErasure(workspace, nil)
+	}
 	t.set(makeKey(tableName, []byte(name)), workspace.Id)
 	return t.publishGeneration(r, workspace, totals, &pb.GenerationRecord{Info: info})
 }
