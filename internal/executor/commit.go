@@ -264,9 +264,10 @@ func (s *service) HoldReservation(ctx context.Context, request *pb.HoldReservati
 		return err
 	}
 	paths := request.GetPaths()
-	reservation, _, err := s.writer.Reserve(ctx, &pb.ReadEntriesRequest{
-		WorkspaceId: workspace.GetId(), Paths: paths[:min(len(paths), writeback.MaxReservedPaths)],
-	}, nil)
+	reservation, _, err := s.writer.Reserve(ctx, &pb.ReserveRequest{
+		Read: &pb.ReadEntriesRequest{WorkspaceId: workspace.GetId(), Paths: paths[:min(len(paths), writeback.MaxReservedPaths)]},
+		Kind: pb.ReservationKind_RESERVATION_KIND_RERUN,
+	})
 	if err != nil {
 		return err
 	}

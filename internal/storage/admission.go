@@ -42,7 +42,16 @@ func acquireCapacity(ctx context.Context, capacity *semaphore.Weighted, weight i
 // admitCommand waits until the command may be proposed. The caller calls finish once the command has been applied.
 func (s *service) admitCommand(ctx context.Context, command *pb.Command) (finish func(), err error) {
 	if command.GetOpenMount() == nil {
-		return s.admitCommit(ctx, command.GetCommit())
+		unlock, err := s.admitCommit(ctx, command.GetCommit())
+		if err != nil {
+			return nil, err
+		}
+		releaseSlot, err := s.largeCommitSlots.admitCommit(ctx, command.GetCommit())
+		if err != nil {
+			unlock()
+			return nil, err
+		}
+		return func() { releaseSlot(); unlock() }, nil
 	}
 	if err := acquireCapacity(ctx, s.mountQueueSlots, 1); err != nil {
 		return nil, err

@@ -30,12 +30,15 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	for index, path := range read.GetPaths() {
 		paths[index] = string(path)
 	}
+	if s.isReservationHeld(request.GetHeldReservationId()) {
+		paths = nil // The writer would wait for itself.
+	}
 	var appended *reservation.Append
 	announced := request.GetAppend()
 	if announced != nil && len(paths) > 0 && string(announced.GetPath()) == paths[0] && len(announced.GetData()) <= reservation.MaxAppendBytes {
 		appended = &reservation.Append{Path: paths[0], Data: announced.GetData()}
 	}
-	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths, appended); err != nil {
+	if err := s.reservations.Reserve(ctx, reservationID, transport.GetPeer(ctx).Name, workspaceID, paths, appended, request.GetKind()); err != nil {
 		return nil, err
 	}
 	// The leader has applied every commit that it acknowledged, so it needs no read barrier.
@@ -59,14 +62,26 @@ func (s *service) ReleaseReservation(_ context.Context, request *pb.ReleaseReser
 	return &pb.ReleaseReservationResponse{}, s.checkLeader()
 }
 
+func (s *service) isReservationHeld(encodedID []byte) bool {
+	reservationID, err := id.FromBytes[id.Reservation](encodedID)
+	return err == nil && s.reservations.IsHeld(reservationID)
+}
+
 // admitCommit holds a commit back while it could invalidate a reservation. commit may be nil.
-// A staged commit has no changes here and is never held back, so a storm cannot starve it.
+// A staged commit has no changes here and waits only for a restore, so a storm cannot starve it.
 func (s *service) admitCommit(ctx context.Context, commit *pb.Commit) (finish func(), err error) {
 	workspaceID, err := id.FromBytes[id.Workspace](commit.GetWorkspaceId())
 	if err != nil {
 		return func() {}, nil //nolint:nilerr // Not a commit, or one that apply refuses.
 	}
 	reservationID, _ := id.FromBytes[id.Reservation](commit.GetReservationId())
+	if !s.isReservationHeld(commit.GetReservationId()) {
+		if s.isReservationHeld(commit.GetHeldReservationId()) {
+			return func() {}, nil
+		} else if len(commit.GetPayload().GetStageId()) > 0 {
+			return s.reservations.AdmitStage(ctx, workspaceID)
+		}
+	}
 	var paths []string
 	var bases []uint64
 	read := &pb.ReadEntriesRequest{WorkspaceId: commit.GetWorkspaceId()}

@@ -47,6 +47,7 @@ type service struct {
 	manifestParts       *partCache
 	// mountSlots bounds the OpenMount commands in progress, and mountQueueSlots those that wait.
 	mountSlots, mountQueueSlots *semaphore.Weighted
+	largeCommitSlots            *largeCommitSlots
 	isDiskFull                  atomic.Bool
 	// erasedIndex is the finish_index up to which this node has erased every purge.
 	erasedIndex atomic.Uint64
@@ -60,7 +61,7 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		config: config, self: self, httpClient: httpClient, replica: local, packs: packs,
 		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
-		mountSlots: semaphore.NewWeighted(maxOpeningMounts), mountQueueSlots: semaphore.NewWeighted(maxWaitingMounts),
+		mountSlots: semaphore.NewWeighted(maxOpeningMounts), mountQueueSlots: semaphore.NewWeighted(maxWaitingMounts), largeCommitSlots: newLargeCommitSlots(),
 	}
 }
 

@@ -5,5 +5,7 @@
 - **Cause.** A change writes one summary for each ancestor, under its whole path, and nothing bounded the ancestors of a log entry. A Pebble batch took up to 128 entries, whatever they wrote.
 - **Fix.** A Pebble batch ends once it has 16 MiB, which also lets a crashed cluster start. A log entry has at most 8,192 ancestors with 8 MiB of paths: executors split their deltas, a fork
   ends its step, and the leader refuses a larger entry. That check is the leader's and not apply's, so it also holds at format version 1. One scan of collection lists at most 256 MiB of keys.
-- **Cost** (not measured). Such a commit is staged. An executor of the release gets `limit_exceeded` for it, and keeps its changes.
-- **Tests.** `TestApplyBatchIsBoundedByItsWrites`, `TestCommitWithManyAncestorsIsSplitIntoBatches`, `TestForkOfDeepChangesDoesBoundedWorkPerEntry`.
+  The leader has at most four such entries, or steps of staged commits, of one workspace in progress, so that other workspaces wait for few of them.
+- **Cost** Such a commit is staged, and slow: the 24 commits took minutes on a loaded machine, because a path's summaries grow with the square of its depth.
+  An executor of the release gets `limit_exceeded` for it, and keeps its changes.
+- **Tests.** `TestApplyBatchIsBoundedByItsWrites`, `TestCommitWithManyAncestorsIsSplitIntoBatches`, `TestLargeCommitsOfAWorkspaceWaitForEachOther`, `TestForkOfDeepChangesDoesBoundedWorkPerEntry`.

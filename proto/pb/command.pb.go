@@ -1713,8 +1713,10 @@ type Commit struct {
 	RebasedGeneration uint64 `protobuf:"varint,40,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
 	// Since version 2. Unless it is 0, the commit has nothing to write, and only records its request_key with this generation. It needs no mount.
 	UnchangedGeneration uint64 `protobuf:"varint,50,opt,name=unchanged_generation,json=unchangedGeneration,proto3" json:"unchanged_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Since version 2. A reservation that admits this commit, and does not end with it. Apply ignores it.
+	HeldReservationId []byte `protobuf:"bytes,60,opt,name=held_reservation_id,json=heldReservationId,proto3" json:"held_reservation_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1836,6 +1838,13 @@ func (x *Commit) GetUnchangedGeneration() uint64 {
 		return x.UnchangedGeneration
 	}
 	return 0
+}
+
+func (x *Commit) GetHeldReservationId() []byte {
+	if x != nil {
+		return x.HeldReservationId
+	}
+	return nil
 }
 
 // Since version 2. The payload is that of a new workspace whose ID is checkpoint_id.
@@ -2907,7 +2916,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\x9d\x04\n" +
+	"batchCount\"\xcd\x04\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -2921,7 +2930,8 @@ const file_command_proto_rawDesc = "" +
 	"\routput_inputs\x18\x14 \x03(\fR\foutputInputs\x12$\n" +
 	"\x0echange_set_ids\x18# \x03(\fR\fchangeSetIds\x12-\n" +
 	"\x12rebased_generation\x18( \x01(\x04R\x11rebasedGeneration\x121\n" +
-	"\x14unchanged_generation\x182 \x01(\x04R\x13unchangedGenerationB\x12\n" +
+	"\x14unchanged_generation\x182 \x01(\x04R\x13unchangedGeneration\x12.\n" +
+	"\x13held_reservation_id\x18< \x01(\fR\x11heldReservationIdB\x12\n" +
 	"\x10_last_generation\"\xb5\x02\n" +
 	"\x10CreateCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12,\n" +

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReservationKind int32
+
+const (
+	// A merge.
+	ReservationKind_RESERVATION_KIND_UNSPECIFIED ReservationKind = 0
+	// It may be held for long, so it passes no earlier reservation.
+	ReservationKind_RESERVATION_KIND_RERUN ReservationKind = 1
+	// It also holds back staged commits.
+	ReservationKind_RESERVATION_KIND_RESTORE ReservationKind = 2
+)
+
+// Enum value maps for ReservationKind.
+var (
+	ReservationKind_name = map[int32]string{
+		0: "RESERVATION_KIND_UNSPECIFIED",
+		1: "RESERVATION_KIND_RERUN",
+		2: "RESERVATION_KIND_RESTORE",
+	}
+	ReservationKind_value = map[string]int32{
+		"RESERVATION_KIND_UNSPECIFIED": 0,
+		"RESERVATION_KIND_RERUN":       1,
+		"RESERVATION_KIND_RESTORE":     2,
+	}
+)
+
+func (x ReservationKind) Enum() *ReservationKind {
+	p := new(ReservationKind)
+	*p = x
+	return p
+}
+
+func (x ReservationKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReservationKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_storage_proto_enumTypes[0].Descriptor()
+}
+
+func (ReservationKind) Type() protoreflect.EnumType {
+	return &file_storage_proto_enumTypes[0]
+}
+
+func (x ReservationKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReservationKind.Descriptor instead.
+func (ReservationKind) EnumDescriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{0}
+}
+
 type ProposeRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Command *Command               `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
@@ -167,9 +219,13 @@ type ReserveRequest struct {
 	ReservationId []byte                 `protobuf:"bytes,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	Read          *ReadEntriesRequest    `protobuf:"bytes,2,opt,name=read,proto3" json:"read,omitempty"`
 	// Since version 2. For the first of the paths.
-	Append        *PendingAppend `protobuf:"bytes,3,opt,name=append,proto3" json:"append,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Append *PendingAppend `protobuf:"bytes,3,opt,name=append,proto3" json:"append,omitempty"`
+	// Since version 2.
+	Kind ReservationKind `protobuf:"varint,4,opt,name=kind,proto3,enum=snapws.v1.ReservationKind" json:"kind,omitempty"`
+	// Since version 2. As in Commit. While that reservation is held, this one locks no path.
+	HeldReservationId []byte `protobuf:"bytes,5,opt,name=held_reservation_id,json=heldReservationId,proto3" json:"held_reservation_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReserveRequest) Reset() {
@@ -219,6 +275,20 @@ func (x *ReserveRequest) GetRead() *ReadEntriesRequest {
 func (x *ReserveRequest) GetAppend() *PendingAppend {
 	if x != nil {
 		return x.Append
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetKind() ReservationKind {
+	if x != nil {
+		return x.Kind
+	}
+	return ReservationKind_RESERVATION_KIND_UNSPECIFIED
+}
+
+func (x *ReserveRequest) GetHeldReservationId() []byte {
+	if x != nil {
+		return x.HeldReservationId
 	}
 	return nil
 }
@@ -2344,11 +2414,13 @@ const file_storage_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
 	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\x12&\n" +
-	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\x9c\x01\n" +
+	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\xfc\x01\n" +
 	"\x0eReserveRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\x120\n" +
-	"\x06append\x18\x03 \x01(\v2\x18.snapws.v1.PendingAppendR\x06append\"7\n" +
+	"\x06append\x18\x03 \x01(\v2\x18.snapws.v1.PendingAppendR\x06append\x12.\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x1a.snapws.v1.ReservationKindR\x04kind\x12.\n" +
+	"\x13held_reservation_id\x18\x05 \x01(\fR\x11heldReservationId\"7\n" +
 	"\rPendingAppend\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"B\n" +
@@ -2503,7 +2575,11 @@ const file_storage_proto_rawDesc = "" +
 	"membership\x18\x01 \x01(\v2\x15.snapws.v1.MembershipR\n" +
 	"membership\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
-	"waitingFor2\x9f\x11\n" +
+	"waitingFor*m\n" +
+	"\x0fReservationKind\x12 \n" +
+	"\x1cRESERVATION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16RESERVATION_KIND_RERUN\x10\x01\x12\x1c\n" +
+	"\x18RESERVATION_KIND_RESTORE\x10\x022\x9f\x11\n" +
 	"\x0eStorageService\x12@\n" +
 	"\aPropose\x12\x19.snapws.v1.ProposeRequest\x1a\x1a.snapws.v1.ProposeResponse\x12D\n" +
 	"\aReserve\x12\x19.snapws.v1.ReserveRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12a\n" +
@@ -2547,165 +2623,168 @@ func file_storage_proto_rawDescGZIP() []byte {
 	return file_storage_proto_rawDescData
 }
 
+var file_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_storage_proto_goTypes = []any{
-	(*ProposeRequest)(nil),               // 0: snapws.v1.ProposeRequest
-	(*ProposeResponse)(nil),              // 1: snapws.v1.ProposeResponse
-	(*ReserveRequest)(nil),               // 2: snapws.v1.ReserveRequest
-	(*PendingAppend)(nil),                // 3: snapws.v1.PendingAppend
-	(*ReleaseReservationRequest)(nil),    // 4: snapws.v1.ReleaseReservationRequest
-	(*ReleaseReservationResponse)(nil),   // 5: snapws.v1.ReleaseReservationResponse
-	(*ReadHeadRequest)(nil),              // 6: snapws.v1.ReadHeadRequest
-	(*ReadHeadResponse)(nil),             // 7: snapws.v1.ReadHeadResponse
-	(*GetWorkspaceRequest)(nil),          // 8: snapws.v1.GetWorkspaceRequest
-	(*ListWorkspacesRequest)(nil),        // 9: snapws.v1.ListWorkspacesRequest
-	(*ListWorkspacesResponse)(nil),       // 10: snapws.v1.ListWorkspacesResponse
-	(*ReadLogRequest)(nil),               // 11: snapws.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),              // 12: snapws.v1.ReadLogResponse
-	(*ReadManifestRequest)(nil),          // 13: snapws.v1.ReadManifestRequest
-	(*ReadManifestPartRequest)(nil),      // 14: snapws.v1.ReadManifestPartRequest
-	(*ManifestPage)(nil),                 // 15: snapws.v1.ManifestPage
-	(*ReadEntriesRequest)(nil),           // 16: snapws.v1.ReadEntriesRequest
-	(*HeadEntry)(nil),                    // 17: snapws.v1.HeadEntry
-	(*ReadEntriesResponse)(nil),          // 18: snapws.v1.ReadEntriesResponse
-	(*LookupRequestRequest)(nil),         // 19: snapws.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),        // 20: snapws.v1.LookupRequestResponse
-	(*ListOpenMountsRequest)(nil),        // 21: snapws.v1.ListOpenMountsRequest
-	(*OpenMountInfo)(nil),                // 22: snapws.v1.OpenMountInfo
-	(*ListOpenMountsResponse)(nil),       // 23: snapws.v1.ListOpenMountsResponse
-	(*ReportInstanceRequest)(nil),        // 24: snapws.v1.ReportInstanceRequest
-	(*ReportInstanceResponse)(nil),       // 25: snapws.v1.ReportInstanceResponse
-	(*ListContendedPathsRequest)(nil),    // 26: snapws.v1.ListContendedPathsRequest
-	(*ContendedPath)(nil),                // 27: snapws.v1.ContendedPath
-	(*ListContendedPathsResponse)(nil),   // 28: snapws.v1.ListContendedPathsResponse
-	(*GetNodeStatusRequest)(nil),         // 29: snapws.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),        // 30: snapws.v1.GetNodeStatusResponse
-	(*CollectRequest)(nil),               // 31: snapws.v1.CollectRequest
-	(*CollectResponse)(nil),              // 32: snapws.v1.CollectResponse
-	(*VerifyRequest)(nil),                // 33: snapws.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 34: snapws.v1.VerifyResponse
-	(*AddMemberRequest)(nil),             // 35: snapws.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),          // 36: snapws.v1.RemoveMemberRequest
-	(*RevokeResponse)(nil),               // 37: snapws.v1.RevokeResponse
-	(*MembershipProgress)(nil),           // 38: snapws.v1.MembershipProgress
-	nil,                                  // 39: snapws.v1.HeadEntry.LabelsEntry
-	nil,                                  // 40: snapws.v1.OpenMountInfo.LabelsEntry
-	(*Command)(nil),                      // 41: snapws.v1.Command
-	(*Result)(nil),                       // 42: snapws.v1.Result
-	(*WorkspaceInfo)(nil),                // 43: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),               // 44: snapws.v1.GenerationInfo
-	(*Entry)(nil),                        // 45: snapws.v1.Entry
-	(*InlineChunk)(nil),                  // 46: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                   // 47: snapws.v1.NodeStatus
-	(*Membership)(nil),                   // 48: snapws.v1.Membership
-	(*MemberSettings)(nil),               // 49: snapws.v1.MemberSettings
-	(*Member)(nil),                       // 50: snapws.v1.Member
-	(*PollChangesRequest)(nil),           // 51: snapws.v1.PollChangesRequest
-	(*ReadPathRequest)(nil),              // 52: snapws.v1.ReadPathRequest
-	(*ListCheckpointsRequest)(nil),       // 53: snapws.v1.ListCheckpointsRequest
-	(*FindCommittedChangesRequest)(nil),  // 54: snapws.v1.FindCommittedChangesRequest
-	(*ListUsageRequest)(nil),             // 55: snapws.v1.ListUsageRequest
-	(*PurgeRequest)(nil),                 // 56: snapws.v1.PurgeRequest
-	(*ListContentHoldersRequest)(nil),    // 57: snapws.v1.ListContentHoldersRequest
-	(*ListPurgesRequest)(nil),            // 58: snapws.v1.ListPurgesRequest
-	(*RevokeIdentity)(nil),               // 59: snapws.v1.RevokeIdentity
-	(*PackedEntries)(nil),                // 60: snapws.v1.PackedEntries
-	(*PollChangesResponse)(nil),          // 61: snapws.v1.PollChangesResponse
-	(*ReadPathResponse)(nil),             // 62: snapws.v1.ReadPathResponse
-	(*ListCheckpointsResponse)(nil),      // 63: snapws.v1.ListCheckpointsResponse
-	(*FindCommittedChangesResponse)(nil), // 64: snapws.v1.FindCommittedChangesResponse
-	(*ListUsageResponse)(nil),            // 65: snapws.v1.ListUsageResponse
-	(*PurgePlan)(nil),                    // 66: snapws.v1.PurgePlan
-	(*PurgeResponse)(nil),                // 67: snapws.v1.PurgeResponse
-	(*ListPurgesResponse)(nil),           // 68: snapws.v1.ListPurgesResponse
+	(ReservationKind)(0),                 // 0: snapws.v1.ReservationKind
+	(*ProposeRequest)(nil),               // 1: snapws.v1.ProposeRequest
+	(*ProposeResponse)(nil),              // 2: snapws.v1.ProposeResponse
+	(*ReserveRequest)(nil),               // 3: snapws.v1.ReserveRequest
+	(*PendingAppend)(nil),                // 4: snapws.v1.PendingAppend
+	(*ReleaseReservationRequest)(nil),    // 5: snapws.v1.ReleaseReservationRequest
+	(*ReleaseReservationResponse)(nil),   // 6: snapws.v1.ReleaseReservationResponse
+	(*ReadHeadRequest)(nil),              // 7: snapws.v1.ReadHeadRequest
+	(*ReadHeadResponse)(nil),             // 8: snapws.v1.ReadHeadResponse
+	(*GetWorkspaceRequest)(nil),          // 9: snapws.v1.GetWorkspaceRequest
+	(*ListWorkspacesRequest)(nil),        // 10: snapws.v1.ListWorkspacesRequest
+	(*ListWorkspacesResponse)(nil),       // 11: snapws.v1.ListWorkspacesResponse
+	(*ReadLogRequest)(nil),               // 12: snapws.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),              // 13: snapws.v1.ReadLogResponse
+	(*ReadManifestRequest)(nil),          // 14: snapws.v1.ReadManifestRequest
+	(*ReadManifestPartRequest)(nil),      // 15: snapws.v1.ReadManifestPartRequest
+	(*ManifestPage)(nil),                 // 16: snapws.v1.ManifestPage
+	(*ReadEntriesRequest)(nil),           // 17: snapws.v1.ReadEntriesRequest
+	(*HeadEntry)(nil),                    // 18: snapws.v1.HeadEntry
+	(*ReadEntriesResponse)(nil),          // 19: snapws.v1.ReadEntriesResponse
+	(*LookupRequestRequest)(nil),         // 20: snapws.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),        // 21: snapws.v1.LookupRequestResponse
+	(*ListOpenMountsRequest)(nil),        // 22: snapws.v1.ListOpenMountsRequest
+	(*OpenMountInfo)(nil),                // 23: snapws.v1.OpenMountInfo
+	(*ListOpenMountsResponse)(nil),       // 24: snapws.v1.ListOpenMountsResponse
+	(*ReportInstanceRequest)(nil),        // 25: snapws.v1.ReportInstanceRequest
+	(*ReportInstanceResponse)(nil),       // 26: snapws.v1.ReportInstanceResponse
+	(*ListContendedPathsRequest)(nil),    // 27: snapws.v1.ListContendedPathsRequest
+	(*ContendedPath)(nil),                // 28: snapws.v1.ContendedPath
+	(*ListContendedPathsResponse)(nil),   // 29: snapws.v1.ListContendedPathsResponse
+	(*GetNodeStatusRequest)(nil),         // 30: snapws.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),        // 31: snapws.v1.GetNodeStatusResponse
+	(*CollectRequest)(nil),               // 32: snapws.v1.CollectRequest
+	(*CollectResponse)(nil),              // 33: snapws.v1.CollectResponse
+	(*VerifyRequest)(nil),                // 34: snapws.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 35: snapws.v1.VerifyResponse
+	(*AddMemberRequest)(nil),             // 36: snapws.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),          // 37: snapws.v1.RemoveMemberRequest
+	(*RevokeResponse)(nil),               // 38: snapws.v1.RevokeResponse
+	(*MembershipProgress)(nil),           // 39: snapws.v1.MembershipProgress
+	nil,                                  // 40: snapws.v1.HeadEntry.LabelsEntry
+	nil,                                  // 41: snapws.v1.OpenMountInfo.LabelsEntry
+	(*Command)(nil),                      // 42: snapws.v1.Command
+	(*Result)(nil),                       // 43: snapws.v1.Result
+	(*WorkspaceInfo)(nil),                // 44: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),               // 45: snapws.v1.GenerationInfo
+	(*Entry)(nil),                        // 46: snapws.v1.Entry
+	(*InlineChunk)(nil),                  // 47: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                   // 48: snapws.v1.NodeStatus
+	(*Membership)(nil),                   // 49: snapws.v1.Membership
+	(*MemberSettings)(nil),               // 50: snapws.v1.MemberSettings
+	(*Member)(nil),                       // 51: snapws.v1.Member
+	(*PollChangesRequest)(nil),           // 52: snapws.v1.PollChangesRequest
+	(*ReadPathRequest)(nil),              // 53: snapws.v1.ReadPathRequest
+	(*ListCheckpointsRequest)(nil),       // 54: snapws.v1.ListCheckpointsRequest
+	(*FindCommittedChangesRequest)(nil),  // 55: snapws.v1.FindCommittedChangesRequest
+	(*ListUsageRequest)(nil),             // 56: snapws.v1.ListUsageRequest
+	(*PurgeRequest)(nil),                 // 57: snapws.v1.PurgeRequest
+	(*ListContentHoldersRequest)(nil),    // 58: snapws.v1.ListContentHoldersRequest
+	(*ListPurgesRequest)(nil),            // 59: snapws.v1.ListPurgesRequest
+	(*RevokeIdentity)(nil),               // 60: snapws.v1.RevokeIdentity
+	(*PackedEntries)(nil),                // 61: snapws.v1.PackedEntries
+	(*PollChangesResponse)(nil),          // 62: snapws.v1.PollChangesResponse
+	(*ReadPathResponse)(nil),             // 63: snapws.v1.ReadPathResponse
+	(*ListCheckpointsResponse)(nil),      // 64: snapws.v1.ListCheckpointsResponse
+	(*FindCommittedChangesResponse)(nil), // 65: snapws.v1.FindCommittedChangesResponse
+	(*ListUsageResponse)(nil),            // 66: snapws.v1.ListUsageResponse
+	(*PurgePlan)(nil),                    // 67: snapws.v1.PurgePlan
+	(*PurgeResponse)(nil),                // 68: snapws.v1.PurgeResponse
+	(*ListPurgesResponse)(nil),           // 69: snapws.v1.ListPurgesResponse
 }
 var file_storage_proto_depIdxs = []int32{
-	41, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
-	42, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
-	15, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	16, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
-	3,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
-	42, // 5: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
-	15, // 6: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	43, // 7: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	44, // 8: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	45, // 9: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	46, // 10: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	45, // 11: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
-	39, // 12: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
-	17, // 13: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	46, // 14: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	41, // 15: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	42, // 16: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	40, // 17: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
-	22, // 18: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	27, // 19: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
-	47, // 20: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	48, // 21: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	49, // 22: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
-	50, // 23: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
-	48, // 24: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
-	0,  // 25: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	2,  // 26: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	4,  // 27: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	8,  // 28: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	9,  // 29: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	11, // 30: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	13, // 31: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	14, // 32: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
-	51, // 33: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
-	52, // 34: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
-	16, // 35: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	6,  // 36: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
-	19, // 37: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	21, // 38: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	53, // 39: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	54, // 40: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
-	26, // 41: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	24, // 42: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
-	29, // 43: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	55, // 44: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	56, // 45: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
-	57, // 46: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
-	58, // 47: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
-	31, // 48: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	33, // 49: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	35, // 50: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
-	36, // 51: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
-	59, // 52: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
-	1,  // 53: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	18, // 54: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	5,  // 55: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	43, // 56: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	10, // 57: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	12, // 58: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	15, // 59: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	60, // 60: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
-	61, // 61: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
-	62, // 62: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
-	18, // 63: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	7,  // 64: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
-	20, // 65: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	23, // 66: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	63, // 67: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	64, // 68: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
-	28, // 69: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	25, // 70: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
-	30, // 71: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	65, // 72: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	66, // 73: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
-	67, // 74: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
-	68, // 75: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
-	32, // 76: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	34, // 77: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	38, // 78: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
-	38, // 79: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
-	37, // 80: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
-	53, // [53:81] is the sub-list for method output_type
-	25, // [25:53] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	42, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
+	43, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
+	16, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	17, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
+	4,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
+	0,  // 5: snapws.v1.ReserveRequest.kind:type_name -> snapws.v1.ReservationKind
+	43, // 6: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
+	16, // 7: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	44, // 8: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	45, // 9: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	46, // 10: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	47, // 11: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	46, // 12: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	40, // 13: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
+	18, // 14: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
+	47, // 15: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	42, // 16: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	43, // 17: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	41, // 18: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	23, // 19: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
+	28, // 20: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
+	48, // 21: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	49, // 22: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	50, // 23: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
+	51, // 24: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	49, // 25: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	1,  // 26: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
+	3,  // 27: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	5,  // 28: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	9,  // 29: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	10, // 30: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	12, // 31: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	14, // 32: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	15, // 33: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
+	52, // 34: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
+	53, // 35: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
+	17, // 36: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	7,  // 37: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
+	20, // 38: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	22, // 39: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	54, // 40: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	55, // 41: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
+	27, // 42: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	25, // 43: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
+	30, // 44: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	56, // 45: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	57, // 46: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
+	58, // 47: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
+	59, // 48: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
+	32, // 49: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	34, // 50: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	36, // 51: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	37, // 52: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	60, // 53: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
+	2,  // 54: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	19, // 55: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	6,  // 56: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	44, // 57: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	11, // 58: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	13, // 59: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	16, // 60: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	61, // 61: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
+	62, // 62: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
+	63, // 63: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
+	19, // 64: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	8,  // 65: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
+	21, // 66: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	24, // 67: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	64, // 68: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	65, // 69: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
+	29, // 70: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	26, // 71: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
+	31, // 72: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	66, // 73: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	67, // 74: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
+	68, // 75: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
+	69, // 76: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
+	33, // 77: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	35, // 78: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	39, // 79: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	39, // 80: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	38, // 81: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
+	54, // [54:82] is the sub-list for method output_type
+	26, // [26:54] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }
@@ -2728,13 +2807,14 @@ func file_storage_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_storage_proto_goTypes,
 		DependencyIndexes: file_storage_proto_depIdxs,
+		EnumInfos:         file_storage_proto_enumTypes,
 		MessageInfos:      file_storage_proto_msgTypes,
 	}.Build()
 	File_storage_proto = out.File

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
@@ -29,10 +30,10 @@ type Reservation struct {
 }
 
 // Reserve waits in the workspace's queue, and returns the current entries of the paths.
-// The reservation is renewed until ctx ends or Release is called.
-func (w *Writer) Reserve(ctx context.Context, read *pb.ReadEntriesRequest, appended *pb.PendingAppend) (*Reservation, *pb.ReadEntriesResponse, error) {
+// It sets the request's reservation_id. The reservation is renewed until ctx ends or Release is called, and for format.MaxReservationDuration at most.
+func (w *Writer) Reserve(ctx context.Context, request *pb.ReserveRequest) (*Reservation, *pb.ReadEntriesResponse, error) {
 	r := &Reservation{ID: id.New[id.Reservation](), writer: w}
-	request := &pb.ReserveRequest{ReservationId: r.ID.Bytes(), Read: read, Append: appended}
+	request.ReservationId = r.ID.Bytes()
 	start := time.Now()
 	progress.From(ctx).Enter(progress.PhaseReservation)
 	response, err := w.callReserve(ctx, request)
@@ -44,7 +45,7 @@ func (w *Writer) Reserve(ctx context.Context, read *pb.ReadEntriesRequest, appen
 		return nil, nil, err
 	}
 	reservationWaitSeconds.Observe(time.Since(start).Seconds())
-	ctx, r.stopRenewal = context.WithCancel(ctx)
+	ctx, r.stopRenewal = context.WithTimeout(ctx, format.MaxReservationDuration) // A new leader would start that duration again.
 	r.done = ctx.Done()
 	w.reservations.Store(string(r.ID.Bytes()), r)
 	go func() {
@@ -69,6 +70,15 @@ func (w *Writer) callReserve(ctx context.Context, request *pb.ReserveRequest) (*
 
 // Done is closed when the reservation is no longer renewed.
 func (r *Reservation) Done() <-chan struct{} { return r.done }
+
+func (r *Reservation) isRenewed() bool {
+	select {
+	case <-r.done:
+		return false
+	default:
+		return true
+	}
+}
 
 // selectReservationID returns the reservation that a commit of payload names. The leader ends it with the commit's first
 // log entry, and a stage takes several to publish. So a staged commit names none, and its reservation is released afterwards.

@@ -69,29 +69,34 @@ func (w *Writer) restore(ctx context.Context, request *pb.RestoreRequest, author
 	defer w.session.CloseMount(pinID)
 	repaired, originalPaths := tree.RepairOrphans()
 	restored := restoredSource{workspaceID: workspaceID, repairs: manifest.ListChanges(tree, repaired), originalPaths: originalPaths}
-	for isContended := false; ; isContended = true {
-		result, err := retryExpired(func() (*pb.Result, error) { return w.attemptRestore(ctx, request, restored, author, isContended) })
-		if !apierror.HasCode(err, apierror.Conflict) {
-			return result, err
-		}
+	attempt := func(reservationID []byte) (*pb.Result, error) {
+		return retryExpired(func() (*pb.Result, error) { return w.attemptRestore(ctx, request, restored, author, reservationID) })
 	}
+	result, err := attempt(nil)
+	for apierror.HasCode(err, apierror.Conflict) {
+		reservation, _, reserveErr := w.Reserve(ctx, &pb.ReserveRequest{
+			Read: &pb.ReadEntriesRequest{WorkspaceId: workspace.GetId(), Paths: [][]byte{{}}}, Kind: pb.ReservationKind_RESERVATION_KIND_RESTORE,
+		})
+		if reserveErr != nil {
+			return nil, reserveErr
+		}
+		// A staged attempt first publishes the stages that were queued before the reservation, and keeps that for the next one.
+		if result, err = attempt(reservation.ID.Bytes()); apierror.HasCode(err, apierror.Conflict) && reservation.isRenewed() {
+			result, err = attempt(reservation.ID.Bytes())
+		}
+		reservation.Release()
+	}
+	return result, err
 }
 
-// attemptRestore is refused if any commit lands meanwhile, so with isContended it first reserves the root.
+// attemptRestore is refused if any commit lands meanwhile. reservationID is nil, or a reservation of the root.
 func (w *Writer) attemptRestore(
-	ctx context.Context, request *pb.RestoreRequest, restored restoredSource, author string, isContended bool,
+	ctx context.Context, request *pb.RestoreRequest, restored restoredSource, author string, reservationID []byte,
 ) (*pb.Result, error) {
 	mountID, workspaceID := id.New[id.Mount](), restored.workspaceID
 	commit := &pb.Commit{
 		MountId: mountID.Bytes(), WorkspaceId: workspaceID.Bytes(), Author: author, Message: formatRestoreMessage(request), Provisional: true,
-	}
-	if isContended {
-		reservation, _, err := w.Reserve(ctx, &pb.ReadEntriesRequest{WorkspaceId: workspaceID.Bytes(), Paths: [][]byte{{}}}, nil)
-		if err != nil {
-			return nil, err
-		}
-		defer reservation.Release()
-		commit.ReservationId = reservation.ID.Bytes()
+		HeldReservationId: reservationID,
 	}
 	w.session.Hold(mountID)
 	defer w.session.CloseMount(mountID)
@@ -135,8 +140,11 @@ func (w *Writer) attemptRestore(
 	if commit.Payload, err = u.buildPayload(ctx, writes, nil); err != nil {
 		return nil, err
 	}
-	commit.ReservationId = selectReservationID(commit.GetPayload(), commit.GetReservationId())
+	commit.ReservationId = selectReservationID(commit.GetPayload(), reservationID)
 	commit.Preconditions = []*pb.Precondition{{BaseGeneration: headGeneration}}
+	if !u.hasStage() {
+		defer w.endReservation(reservationID, false)
+	}
 	return w.storage.Submit(ctx, &pb.Command{
 		RequestKey: request.GetRequestKey(), RequestDescription: describeRestore(request.GetGeneration()), Operation: &pb.Command_Commit{Commit: commit},
 	})

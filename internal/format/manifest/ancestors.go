@@ -20,3 +20,8 @@ func (c *AncestorCounter) AddPath(path string) bool {
 	c.previousPath = path
 	return c.count <= MaxBatchAncestors && c.byteCount <= MaxBatchAncestorBytes
 }
+
+// IsLarge reports whether the ancestors take more than an eighth of a batch.
+func (c *AncestorCounter) IsLarge() bool {
+	return c.count > MaxBatchAncestors/8 || c.byteCount > MaxBatchAncestorBytes/8
+}

@@ -12,7 +12,7 @@ import (
 func startAppender(t *testing.T, queue *Queue, data string) writer {
 	started := writer{id: id.New[id.Reservation](), result: make(chan error, 1)}
 	go func() {
-		started.result <- queue.Reserve(t.Context(), started.id, data, workspace, []string{"log"}, &Append{Path: "log", Data: []byte(data)})
+		started.result <- queue.Reserve(t.Context(), started.id, data, workspace, []string{"log"}, &Append{Path: "log", Data: []byte(data)}, kindMerge)
 	}()
 	synctest.Wait()
 	return started

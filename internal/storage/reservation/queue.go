@@ -3,6 +3,9 @@
 //
 // Reservations are soft state on the leader and give liveness only: apply judges
 // every commit whatever happens here.
+//
+// A holder that renews its reservation is slow, so the tickets that wait for it are parked, and commits and merges of their other
+// paths pass them. A rerun passes no earlier reservation, which keeps slow holders from starving a parked one.
 package reservation
 
 import (
@@ -14,18 +17,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/platform/metrics"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 const (
 	// Timeout ends a reservation that is not renewed.
 	Timeout = 2 * time.Second
 	// MaxDuration ends a reservation even if it is renewed.
-	MaxDuration = 15 * time.Minute
+	MaxDuration = format.MaxReservationDuration
 	// maxCommitWait is how long one attempt to commit waits for reserved paths before it is answered with busy.
 	maxCommitWait   = time.Second
 	maxReservations = 20_000
+	// maxClaims bounds the paths and ancestors of all reservations, each of which takes about 600 bytes.
+	maxClaims = 1 << 19
 )
 
 var (
@@ -37,7 +44,8 @@ var (
 
 type reservation struct {
 	session string
-	ticket  *ticket
+	// ticket is in Queue.locks, and arrival in Queue.arrivals.
+	ticket, arrival *ticket
 	// ended is closed when the reservation leaves the queue.
 	ended       chan struct{}
 	callerCount int
@@ -51,8 +59,12 @@ type reservation struct {
 
 // Queue holds the reservations of all workspaces.
 type Queue struct {
-	mutex        sync.Mutex
-	locks        lockTable
+	mutex sync.Mutex
+	locks lockTable
+	// arrivals has every reservation, and parks none. A rerun enters locks once it is granted here.
+	arrivals     lockTable
+	ticketCount  uint64
+	claimCount   int
 	reservations map[id.Reservation]*reservation
 	// released keeps a renewal that was overtaken by its release from queueing again, with nobody to end it.
 	released *simplelru.LRU[id.Reservation, struct{}]
@@ -61,12 +73,14 @@ type Queue struct {
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
 	released, _ := simplelru.NewLRU[id.Reservation, struct{}](maxReservations, nil) // It fails only for a size below 1.
-	return &Queue{locks: lockTable{}, reservations: map[id.Reservation]*reservation{}, released: released}
+	return &Queue{locks: lockTable{}, arrivals: lockTable{}, reservations: map[id.Reservation]*reservation{}, released: released}
 }
 
 // Reserve waits until all paths are reserved for session. For a reservation that is held already, it renews it.
 // With appended, it shares that one of the paths with other appenders.
-func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, session string, workspace id.Workspace, paths []string, appended *Append) error {
+func (q *Queue) Reserve(
+	ctx context.Context, reservationID id.Reservation, session string, workspace id.Workspace, paths []string, appended *Append, kind pb.ReservationKind,
+) error {
 	q.mutex.Lock()
 	current := q.reservations[reservationID]
 	if current == nil {
@@ -74,19 +88,31 @@ func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, sessi
 			q.mutex.Unlock()
 			return apierror.New(apierror.NotFound, "reservation %s was released", reservationID)
 		}
-		if len(q.reservations) >= maxReservations {
-			q.mutex.Unlock()
-			return apierror.New(apierror.Busy, "%d writers are queued already", maxReservations)
+		if len(q.reservations) >= maxReservations || q.claimCount >= maxClaims {
+			defer q.mutex.Unlock()
+			return apierror.New(apierror.Busy, "%d writers are queued already, for %d paths and their ancestors", len(q.reservations), q.claimCount)
 		}
 		current = &reservation{session: session, ended: make(chan struct{})}
 		q.reservations[reservationID] = current
 		reservationCount.Inc()
-		current.ticket = q.locks.enqueue(workspace, paths, appended, func() {
+		modes := listModes(paths, appended)
+		if kind == pb.ReservationKind_RESERVATION_KIND_RESTORE {
+			modes[stageLockPath] = modeExclusive
+		}
+		current.ticket = q.newTicket(workspace, modes, appended, func() {
 			current.deadline, current.limit = time.Now().Add(Timeout), time.Now().Add(MaxDuration)
 			current.timer = time.AfterFunc(Timeout, func() { q.expire(reservationID, current) })
 		})
+		current.arrival = newTicket(workspace, listModes(paths, nil), nil, func() {})
+		if q.claimCount += len(current.arrival.claims); kind == pb.ReservationKind_RESERVATION_KIND_RERUN {
+			current.arrival.onGrant = func() { q.locks.enqueue(current.ticket) }
+		} else {
+			q.locks.enqueue(current.ticket)
+		}
+		q.arrivals.enqueue(current.arrival)
 	} else if current.timer != nil {
 		current.deadline = time.Now().Add(min(Timeout, time.Until(current.limit)))
+		q.locks.parkWaiters(current.ticket)
 	}
 	current.callerCount++
 	q.mutex.Unlock()
@@ -107,6 +133,22 @@ func (q *Queue) Reserve(ctx context.Context, reservationID id.Reservation, sessi
 	return err
 }
 
+// newTicket requires the mutex.
+func (q *Queue) newTicket(workspace id.Workspace, modes map[string]lockMode, appended *Append, onGrant func()) *ticket {
+	result := newTicket(workspace, modes, appended, onGrant)
+	q.ticketCount++
+	result.sequence = q.ticketCount
+	return result
+}
+
+// IsHeld reports whether the reservation is granted.
+func (q *Queue) IsHeld(reservationID id.Reservation) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	held := q.reservations[reservationID]
+	return held != nil && held.timer != nil
+}
+
 func (q *Queue) expire(reservationID id.Reservation, expired *reservation) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -118,6 +160,11 @@ func (q *Queue) expire(reservationID id.Reservation, expired *reservation) {
 		return
 	}
 	timeoutCount.Inc()
+	if !time.Now().Before(expired.limit) {
+		q.released.Add(reservationID, struct{}{})
+		q.remove(reservationID)
+		return
+	}
 	// The executor is probably paused. Each of its queued writers would cost the others one more
 	// timeout, so they leave too, and a live one joins again.
 	for otherID, other := range q.reservations {
@@ -140,7 +187,9 @@ func (q *Queue) remove(reservationID id.Reservation) {
 		removed.timer.Stop()
 	}
 	close(removed.ended)
+	q.claimCount -= len(removed.arrival.claims)
 	q.locks.remove(removed.ticket)
+	q.arrivals.remove(removed.arrival)
 }
 
 // Release ends a reservation for good, also one whose request has not arrived yet.
@@ -190,7 +239,21 @@ func (q *Queue) AdmitCommit(
 		q.mutex.Unlock()
 		return func() { q.Release(reservationID) }, nil
 	}
-	request := q.locks.enqueue(workspace, paths, nil, func() {})
+	q.mutex.Unlock()
+	return q.acquireLocks(ctx, workspace, listModes(paths, nil), willConflict)
+}
+
+// AdmitStage is AdmitCommit for one step of a staged commit, which waits only for a restore.
+func (q *Queue) AdmitStage(ctx context.Context, workspace id.Workspace) (finish func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, maxCommitWait)
+	defer cancel()
+	return q.acquireLocks(ctx, workspace, map[string]lockMode{stageLockPath: modeShared}, func() bool { return false })
+}
+
+func (q *Queue) acquireLocks(ctx context.Context, workspace id.Workspace, modes map[string]lockMode, willConflict func() bool) (finish func(), err error) {
+	q.mutex.Lock()
+	request := q.newTicket(workspace, modes, nil, func() {})
+	q.locks.enqueue(request)
 	isGranted := request.waitingCount == 0
 	q.mutex.Unlock()
 	finish = func() {

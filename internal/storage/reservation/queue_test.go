@@ -11,9 +11,16 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 var workspace = id.Workspace{1}
+
+const (
+	kindMerge   = pb.ReservationKind_RESERVATION_KIND_UNSPECIFIED
+	kindRerun   = pb.ReservationKind_RESERVATION_KIND_RERUN
+	kindRestore = pb.ReservationKind_RESERVATION_KIND_RESTORE
+)
 
 type writer struct {
 	id     id.Reservation
@@ -22,9 +29,13 @@ type writer struct {
 }
 
 func startWriter(t *testing.T, queue *Queue, session string, paths ...string) writer {
+	return startReservation(t, queue, session, kindMerge, paths...)
+}
+
+func startReservation(t *testing.T, queue *Queue, session string, kind pb.ReservationKind, paths ...string) writer {
 	ctx, cancel := context.WithCancel(t.Context())
 	started := writer{id.New[id.Reservation](), make(chan error, 1), cancel}
-	go func() { started.result <- queue.Reserve(ctx, started.id, session, workspace, paths, nil) }()
+	go func() { started.result <- queue.Reserve(ctx, started.id, session, workspace, paths, nil, kind) }()
 	synctest.Wait()
 	return started
 }
@@ -40,6 +51,8 @@ func runWithQueue(t *testing.T, test func(*testing.T, *Queue)) {
 		test(t, queue)
 		queue.Clear()
 		require.Empty(t, queue.locks)
+		require.Empty(t, queue.arrivals)
+		require.Zero(t, queue.claimCount)
 	})
 }
 
@@ -81,10 +94,12 @@ func TestRenewalEndsAtMaxDuration(t *testing.T) {
 		holder, next := startWriter(t, queue, "a", "x"), startWriter(t, queue, "b", "x")
 		for time.Since(start) < MaxDuration {
 			require.False(t, next.isAnswered())
-			require.NoError(t, queue.Reserve(t.Context(), holder.id, "a", workspace, []string{"x"}, nil))
+			require.NoError(t, queue.Reserve(t.Context(), holder.id, "a", workspace, []string{"x"}, nil, kindMerge))
 			time.Sleep(Timeout / 4)
 		}
 		require.True(t, next.isAnswered())
+		queue.Release(next.id)
+		require.True(t, apierror.HasCode(queue.Reserve(t.Context(), holder.id, "a", workspace, []string{"x"}, nil, kindMerge), apierror.NotFound))
 	})
 }
 
@@ -125,10 +140,10 @@ func TestRenewalAfterTheReleaseReservesNothing(t *testing.T) {
 		require.NoError(t, err)
 		finish()
 		for _, ended := range []writer{released, committed} {
-			require.True(t, apierror.HasCode(queue.Reserve(t.Context(), ended.id, "a", workspace, []string{"x", "y"}, nil), apierror.NotFound))
+			require.True(t, apierror.HasCode(queue.Reserve(t.Context(), ended.id, "a", workspace, []string{"x", "y"}, nil, kindMerge), apierror.NotFound))
 		}
 		require.True(t, startWriter(t, queue, "b", "x", "y").isAnswered())
 		queue.Withdraw(withdrawn.id)
-		require.NoError(t, queue.Reserve(t.Context(), withdrawn.id, "a", workspace, []string{"z"}, nil))
+		require.NoError(t, queue.Reserve(t.Context(), withdrawn.id, "a", workspace, []string{"z"}, nil, kindMerge))
 	})
 }
