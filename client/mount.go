@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -97,7 +98,7 @@ func convertLabels(labels map[string]string) map[string]string {
 // If ctx ends first, it removes the mount, or else names it in its error.
 func (c *Client) Mount(ctx context.Context, workspace, directory string, options MountOptions) (Mount, error) {
 	path, err := encodeDirectory(directory)
-	if err != nil {
+	if err = cmp.Or(err, checkNotWorkingDirectory(directory)); err != nil {
 		return Mount{}, err
 	}
 	request := &pb.MountRequest{

@@ -2,9 +2,10 @@ package client
 
 import (
 	"encoding/json"
-	"path/filepath"
+	"os"
 	"unicode/utf8"
 
+	"github.com/quillfern/snapws/internal/platform/localpath"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -110,9 +111,21 @@ func encodeDirectory(directory string) ([]byte, error) {
 	if directory == "" {
 		return nil, newError(ErrInvalidArgument, "directory is empty")
 	}
-	absolute, err := filepath.Abs(directory)
+	absolute, err := localpath.MakeAbsolute(directory)
 	if err != nil {
 		return nil, newError(ErrInvalidArgument, "resolve directory %q: %w", directory, err)
 	}
 	return []byte(absolute), nil
+}
+
+// checkNotWorkingDirectory refuses to mount on this process's empty working directory, in which it would then miss the snapshot.
+func checkNotWorkingDirectory(directory string) error {
+	working, workingErr := os.Stat(".")
+	if target, err := os.Stat(directory); err != nil || workingErr != nil || !os.SameFile(working, target) {
+		return nil
+	}
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return nil // The executor refuses it, unless the call repeats the one that mounted there.
+	}
+	return newError(ErrInvalidArgument, "%q is the working directory, which would not show the mount: mount from another directory, and then enter it", directory)
 }

@@ -107,7 +107,11 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 		return RunResult{}, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
 			options.Mount.Generation)
 	}
-	options.Mount.RequestID, options.Mount.Socket = "", ""
+	scratchDirectory, err := encodeDirectory(cmp.Or(options.ScratchDirectory, os.TempDir())) // work may change the working directory.
+	if err != nil {
+		return RunResult{}, err
+	}
+	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = string(scratchDirectory), "", ""
 	r := &run{client: c, workspace: workspace, options: options, result: RunResult{Skipped: []SkippedPath{}, Conflicts: []Conflict{}, Timings: Timings{}}}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
@@ -196,7 +200,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		defer commitOptions.Reservation.Release()
 	}
 
-	directory := filepath.Join(cmp.Or(r.options.ScratchDirectory, os.TempDir()), "snapws-run-"+rand.Text()[:16])
+	directory := filepath.Join(r.options.ScratchDirectory, "snapws-run-"+rand.Text()[:16])
 	if r.options.CreatesSockets {
 		r.options.Mount.Socket = filepath.Join(directory+socketDirectorySuffix, "mount.sock")
 	}

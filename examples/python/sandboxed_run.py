@@ -18,6 +18,8 @@ SANDBOX = """
     --ro-bind /usr /usr --symlink usr/bin /bin --symlink usr/lib /lib --symlink usr/lib64 /lib64
     --dev /dev --tmpfs /tmp --chdir /workspace
 """
+# bubblewrap kills what is left in the sandbox when its command exits, so this waits until no other process is left.
+WAIT_FOR_DESCENDANTS = '(exec "$@"); status=$?; while kill -0 -1 2>/dev/null; do sleep 0.05; done; exit $status'
 
 
 def main(workspace: str, command: list[str]) -> None:
@@ -26,7 +28,8 @@ def main(workspace: str, command: list[str]) -> None:
     credentials = {"user": NOBODY, "group": NOBODY, "extra_groups": []} if owner else {}
     with snapws.Client() as client, client.mount(workspace, owner=owner) as mount:
         # After a failure, the with block keeps a mount that has changes, and the exception names it.
-        subprocess.run([*SANDBOX.split(), "--bind", mount.path, "/workspace", *command], check=True, **credentials)
+        sandbox = [*SANDBOX.split(), "--bind", mount.path, "/workspace", "--"]
+        subprocess.run([*sandbox, "sh", "-c", WAIT_FOR_DESCENDANTS, "sh", *command], check=True, **credentials)
         print(f"committed generation {mount.commit(merge='text').generation}")
 
 

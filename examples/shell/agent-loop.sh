@@ -22,6 +22,8 @@ run_agent() {
 		echo "{\"agent\": \"$name\", \"step\": $step}" >>memory/notes.jsonl
 		retry snapws commit . --path memory -m "$name: step $step"
 	done
+	# bubblewrap kills what is left in the sandbox when this exits, and half-done work would then be committed.
+	while kill -0 -1 2>/dev/null; do sleep 0.05; done
 }
 
 # retry repeats a call after exit 75 (busy or unavailable) and 76 (outcome unknown), which never applies it twice.

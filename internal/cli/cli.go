@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,22 +47,6 @@ func Main() int {
 		err = newUsageError("%w", err)
 	}
 	return a.reportError(command, err)
-}
-
-// newSignalContext returns a context that the first termination signal cancels. A second one ends the process.
-func newSignalContext() context.Context {
-	ctx, cancel := context.WithCancelCause(context.Background())
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
-	if !signal.Ignored(syscall.SIGHUP) {
-		signal.Notify(signals, syscall.SIGHUP)
-	}
-	go func() {
-		received := <-signals
-		signal.Stop(signals)
-		cancel(runner.Interrupt{Signal: received.(syscall.Signal)})
-	}()
-	return ctx
 }
 
 func newUsageError(format string, arguments ...any) error {

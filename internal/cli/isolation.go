@@ -19,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/dev/devcluster"
 	"github.com/quillfern/snapws/internal/executor/runguard"
 	"github.com/quillfern/snapws/internal/executor/runner"
+	"github.com/quillfern/snapws/internal/platform/localpath"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 // createRunDirectory creates a directory for one run's mounts. Its parent holds all isolated runs of this user under
 // scratchDirectory, so one cover over the parent hides the runs that start later too, on every backend.
 func createRunDirectory(scratchDirectory string) (string, error) {
-	parent, err := filepath.Abs(filepath.Join(cmp.Or(scratchDirectory, os.TempDir()), fmt.Sprint(runguard.ParentPrefix, os.Geteuid())))
+	parent, err := localpath.MakeAbsolute(cmp.Or(scratchDirectory, os.TempDir()) + "/" + fmt.Sprint(runguard.ParentPrefix, os.Geteuid()))
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(parent), 0o755)
 	}
@@ -70,7 +71,7 @@ func listHiddenPaths(ctx context.Context, executor *client.Client, socket, runDi
 	if err != nil {
 		return nil, fmt.Errorf("list the paths to hide from the run (an executor of the last release needs --no-isolation): %w", err)
 	}
-	if socket, err = filepath.Abs(socket); err != nil {
+	if socket, err = localpath.MakeAbsolute(socket); err != nil {
 		return nil, err
 	}
 	if resolved, err := filepath.EvalSymlinks(socket); err == nil {

@@ -1,11 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -15,6 +15,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/internal/executor/runguard"
 	"github.com/quillfern/snapws/internal/executor/runner"
+	"github.com/quillfern/snapws/internal/platform/localpath"
 )
 
 type runReport struct {
@@ -50,8 +51,8 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 				spec.Stdout = os.Stderr
 			}
 			if spec.At != "" {
-				if spec.At, err = filepath.Abs(spec.At); err != nil {
-					return err
+				if spec.At, err = localpath.MakeAbsolute(spec.At); err != nil {
+					return apierror.New(apierror.InvalidArgument, "resolve --at: %w", err)
 				}
 				if info, err := os.Stat(spec.At); spec.At == "/" || err == nil && !info.IsDir() {
 					return apierror.New(apierror.InvalidArgument, "--at is %q, expected a directory other than the root", spec.At)
@@ -94,6 +95,8 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 }
 
 func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, workspace string, options client.RunOptions, spec runner.Spec) error {
+	// A second signal must not end this process, which would leave the command's descendants running in a mount that no result names.
+	notifyTermination()
 	var report runReport
 	var err error
 	report.RunResult, err = executor.Run(ctx, workspace, options, func(ctx context.Context, mount client.Mount) error {
@@ -111,15 +114,17 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 			}
 		}
 		spec.Environment = []string{"SNAPWS_WORKSPACE=" + workspace, fmt.Sprintf("SNAPWS_GENERATION=%d", mount.Generation)}
+		signals := notifyTermination()
 		exitCode, err := runner.Run(ctx, spec)
+		interrupt := cmp.Or(findInterrupt(signals), context.Cause(ctx))
 		report.CommandExitCode = &exitCode
 		switch {
 		case err != nil:
 			return err
 		case errors.Is(ctx.Err(), context.DeadlineExceeded):
 			return apierror.New(apierror.Unavailable, "the command exceeded --timeout %s, and nothing was committed", a.timeout)
-		case ctx.Err() != nil:
-			return apierror.New(apierror.CommandFailed, "%w, and nothing was committed", context.Cause(ctx))
+		case interrupt != nil:
+			return apierror.New(apierror.CommandFailed, "%w, and nothing was committed", interrupt)
 		case exitCode != 0:
 			return apierror.New(apierror.CommandFailed, "the command exited with code %d, and nothing was committed", exitCode)
 		}

@@ -189,6 +189,12 @@ func (t *mountTable) findOrAdd(directory string) (m *mount, isNew bool, err erro
 	if outer := t.findOuter(directory); outer != "" {
 		return nil, false, apierror.New(apierror.InvalidArgument, "%q is inside the mount at %q", directory, outer)
 	}
+	// A mount that is still being made has no directory yet, so the target can be empty although it will contain that one.
+	for inner := range t.mounts {
+		if manifest.IsWithin(inner, directory) {
+			return nil, false, apierror.New(apierror.InvalidArgument, "%q contains the mount at %q", directory, inner)
+		}
+	}
 	if t.isDraining.Load() {
 		return nil, false, errDraining
 	}
@@ -294,6 +300,9 @@ func cleanDirectory(clientDirectory []byte) (string, error) {
 	}
 	if !filepath.IsAbs(directory) || strings.IndexByte(directory, 0) >= 0 {
 		return "", apierror.New(apierror.InvalidArgument, "directory %q must be an absolute path without NUL", directory)
+	}
+	if strings.Contains(directory+"/", "/../") {
+		return "", apierror.New(apierror.InvalidArgument, "directory %q has a \"..\" component, whose meaning depends on symbolic links; resolve it first", directory)
 	}
 	return filepath.Clean(directory), nil
 }

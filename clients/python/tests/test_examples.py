@@ -23,3 +23,12 @@ def test_sandboxed_run(socket, client, workspace):
     run_example(socket, "sandboxed_run.py", workspace, "sh", "-c", "echo $(id -u) $PWD > report")
     with client.mount(workspace) as mount:
         assert (mount.path / "report").read_text() == f"{os.geteuid() or 65534} /workspace\n"
+
+
+@pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+def test_sandboxed_run_waits_for_descendants_and_takes_no_options(socket, client, workspace):
+    run_example(socket, "sandboxed_run.py", workspace, "sh", "-c", "(echo 1; sleep 0.5; echo 2) > steps &")
+    with client.mount(workspace) as mount:
+        assert (mount.path / "steps").read_text() == "1\n2\n"
+    with pytest.raises(subprocess.CalledProcessError):
+        run_example(socket, "sandboxed_run.py", workspace, "--ro-bind", "/etc", "/etc", "ls", "/etc")

@@ -21,14 +21,27 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
-const (
-	// helperName is argv[0] of this executable when it prepares a namespace. Its arguments are the command's.
-	helperName = "snapws-namespace-helper"
+// helperName is argv[0] of this executable when it prepares a namespace. Its arguments are its helperDescriptors, and then the command's.
+const helperName = "snapws-namespace-helper"
+
+// helperDescriptors keep the numbers that they have in the parent, because any fixed number can be one that the caller passes to the command.
+type helperDescriptors struct {
 	// The helper reads its plan from one pipe, and writes a helperFailure to another, which it closes once the command has started.
-	planDescriptor, failureDescriptor = 3, 4
-	// guardDescriptor is Spec.Guard, if the plan has hidden paths.
-	guardDescriptor = 5
-)
+	plan, failure int
+	// guard is Spec.Guard, if the plan has hidden paths.
+	guard int
+}
+
+const helperDescriptorsFormat = "%d,%d,%d"
+
+// makeInheritable returns the descriptor of file, which the next child inherits, or -1 for nil.
+func makeInheritable(file *os.File) int {
+	if file == nil {
+		return -1
+	}
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFD, 0) // It fails only for a closed descriptor.
+	return int(file.Fd())
+}
 
 // A plan describes the namespace that the helper builds.
 type plan struct {
@@ -52,7 +65,6 @@ var errNoNamespace = errors.New("cannot build the run's namespace, which takes C
 
 // startHelper starts command, whose Args are those of the run, through the helper.
 func startHelper(command *exec.Cmd, p plan, guard *os.File, group *cgroup.Child) (*os.Process, error) {
-	command.Path, command.Args = "/proc/self/exe", append([]string{helperName}, command.Args...)
 	RequestNamespace(command.SysProcAttr)
 	if p.Hidden != nil && command.SysProcAttr.Cloneflags&unix.CLONE_NEWUSER == 0 {
 		// A user namespace already denies the links in /proc of every process outside it.
@@ -68,7 +80,8 @@ func startHelper(command *exec.Cmd, p plan, guard *os.File, group *cgroup.Child)
 		return nil, errors.Join(err, planReader.Close())
 	}
 	defer failureReader.Close()
-	command.ExtraFiles = []*os.File{planReader, failureWriter, guard}
+	descriptors := fmt.Sprintf(helperDescriptorsFormat, makeInheritable(planReader), makeInheritable(failureWriter), makeInheritable(guard))
+	command.Path, command.Args = "/proc/self/exe", append([]string{helperName, descriptors}, command.Args...)
 	if err := errors.Join(group.Start(command), planReader.Close(), failureWriter.Close()); err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoNamespace, err)
 	}
@@ -86,11 +99,16 @@ func startHelper(command *exec.Cmd, p plan, guard *os.File, group *cgroup.Child)
 
 // RunHelper returns at once, unless Run started this process as its namespace helper. Call it first in main.
 func RunHelper() {
-	if len(os.Args) < 2 || os.Args[0] != helperName {
+	if len(os.Args) < 3 || os.Args[0] != helperName {
 		return
 	}
-	unix.CloseOnExec(failureDescriptor)
-	planFile, failureFile := os.NewFile(planDescriptor, "plan"), os.NewFile(failureDescriptor, "failure")
+	var descriptors helperDescriptors
+	if _, err := fmt.Sscanf(os.Args[1], helperDescriptorsFormat, &descriptors.plan, &descriptors.failure, &descriptors.guard); err != nil {
+		os.Exit(exitCodeNotStarted)
+	}
+	unix.CloseOnExec(descriptors.failure)
+	unix.CloseOnExec(descriptors.guard)
+	planFile, failureFile := os.NewFile(uintptr(descriptors.plan), "plan"), os.NewFile(uintptr(descriptors.failure), "failure")
 	// Capabilities and the parent-death signal belong to the thread that calls exec.
 	runtime.LockOSThread()
 	var p plan
@@ -100,20 +118,20 @@ func RunHelper() {
 	}
 	hasNamespace := err == nil
 	if hasNamespace {
-		err = executeCommand(p, os.Args[1:], failureFile)
+		err = executeCommand(p, os.Args[2:], failureFile, descriptors.guard)
 	}
 	_ = gob.NewEncoder(failureFile).Encode(helperFailure{err.Error(), hasNamespace}) // The exit code also tells.
 	os.Exit(exitCodeNotStarted)
 }
 
 // executeCommand returns only after a failure.
-func executeCommand(p plan, argv []string, failureFile *os.File) error {
+func executeCommand(p plan, argv []string, failureFile *os.File, guardDescriptor int) error {
 	directory := p.Binds[len(p.Binds)-1].Target
 	if err := errors.Join(os.Chdir(directory), os.Setenv("PWD", directory), unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0)); err != nil {
 		return err
 	}
 	if p.Hidden != nil {
-		return runAsGuard(p.Owner, argv, failureFile)
+		return runAsGuard(p.Owner, argv, failureFile, guardDescriptor)
 	}
 	if owner := p.Owner; owner != nil {
 		if err := errors.Join(syscall.Setgroups(nil), syscall.Setgid(int(owner.GID)), syscall.Setuid(int(owner.UID))); err != nil {
@@ -132,8 +150,7 @@ func executeCommand(p plan, argv []string, failureFile *os.File) error {
 
 // runAsGuard starts the command, hides new paths from it, and exits with its code once it has no descendant. This process keeps its privilege for that.
 // In a PID namespace it is also process 1, which the command cannot be: it would ignore most signals, and its exit would kill its descendants.
-func runAsGuard(owner *client.Owner, argv []string, failureFile *os.File) error {
-	unix.CloseOnExec(guardDescriptor)
+func runAsGuard(owner *client.Owner, argv []string, failureFile *os.File, guardDescriptor int) error {
 	attributes, user := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, snapshot.Credentials{}
 	if owner != nil {
 		attributes.Credential, user = &syscall.Credential{Uid: owner.UID, Gid: owner.GID}, snapshot.Credentials{UID: owner.UID, GID: owner.GID}
@@ -145,7 +162,7 @@ func runAsGuard(owner *client.Owner, argv []string, failureFile *os.File) error 
 		return err
 	}
 	go func() {
-		fmt.Fprintln(os.Stderr, "snapws: ending the run, because a new path cannot be hidden from it:", runguard.Serve(os.NewFile(guardDescriptor, "guard")))
+		fmt.Fprintln(os.Stderr, "snapws: ending the run, because a new path cannot be hidden from it:", runguard.Serve(os.NewFile(uintptr(guardDescriptor), "guard")))
 		signalDescendants(nil, syscall.SIGKILL)
 		os.Exit(exitCodeSignalBase + int(syscall.SIGKILL))
 	}()

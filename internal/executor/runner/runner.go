@@ -2,6 +2,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,7 +60,7 @@ type Spec struct {
 }
 
 // Run returns the command's exit code once it and all of its descendants have exited.
-// When ctx ends, they are signalled and then killed. An error means that the command did not start.
+// When ctx ends, they are signalled and then killed. An error means that the command did not start, or lost its snapshot.
 // Run reaps every child of this process, so nothing else may wait for one meanwhile.
 func Run(ctx context.Context, spec Spec) (int, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
@@ -88,6 +89,11 @@ func Run(ctx context.Context, spec Spec) (int, error) {
 		}
 		defer os.RemoveAll(temporaryHome)
 	}
+	var mountPoint hostMountPoint
+	if spec.UsesNamespace || spec.At != "" {
+		mountPoint = openHostMountPoint(cmp.Or(spec.At, DefaultAt))
+		defer mountPoint.close()
+	}
 	var thread namespaceThread
 	defer thread.close()
 	process, err := start(spec, temporaryHome, &thread)
@@ -110,7 +116,7 @@ func Run(ctx context.Context, spec Spec) (int, error) {
 		case pid > 0 || errors.Is(err, unix.EINTR):
 			continue
 		case err != nil || exited && len(inherited) > 0 && len(listDescendants(inherited)) == 0:
-			return exitCode, nil
+			return exitCode, mountPoint.checkInPlace()
 		}
 		select {
 		case <-childExited:

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/quillfern/snapws/internal/executor/runner"
+)
+
+// signalDeliveryTimeout bounds waitForSignalDelivery, in case a thread blocks a signal for another reason than its handler.
+const signalDeliveryTimeout = time.Second
+
+// notifyTermination returns a channel that receives the first termination signal.
+func notifyTermination() chan os.Signal {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(signals, syscall.SIGHUP)
+	}
+	return signals
+}
+
+// newSignalContext returns a context that the first termination signal cancels. A second one ends the process, unless another channel takes it.
+func newSignalContext() context.Context {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	signals := notifyTermination()
+	go func() {
+		cancel(runner.Interrupt{Signal: (<-signals).(syscall.Signal)})
+		signal.Stop(signals)
+	}()
+	return ctx
+}
+
+// findInterrupt stops signals, which is from notifyTermination, and returns the signal that was sent before this call, or nil.
+// A signal to the process group can end a command before this process has handled its own copy, so a context does not tell.
+func findInterrupt(signals chan os.Signal) error {
+	waitForSignalDelivery()
+	signal.Stop(signals) // It returns once the signals that the runtime's handler has seen are in their channels.
+	select {
+	case received := <-signals:
+		return runner.Interrupt{Signal: received.(syscall.Signal)}
+	default:
+		return nil
+	}
+}
+
+// waitForSignalDelivery returns once no termination signal is pending, and no thread is in the runtime's handler, which blocks all signals.
+func waitForSignalDelivery() {
+	maskPattern := regexp.MustCompile(`(?m)^(?:ShdPnd|SigBlk):\s*([0-9a-f]+)$`)
+	isDelivering := func() bool {
+		paths, _ := filepath.Glob("/proc/self/task/*/status") // The pattern is valid.
+		for _, path := range paths {
+			status, _ := os.ReadFile(path) // The thread may have exited.
+			for _, match := range maskPattern.FindAllSubmatch(status, -1) {
+				if mask, _ := strconv.ParseUint(string(match[1]), 16, 64); mask&(1<<(syscall.SIGINT-1)|1<<(syscall.SIGTERM-1)|1<<(syscall.SIGHUP-1)) != 0 {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	// The first pass can read a thread just before it takes a signal that a later read no longer finds pending.
+	for deadline := time.Now().Add(signalDeliveryTimeout); (isDelivering() || isDelivering()) && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
