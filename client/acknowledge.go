@@ -7,13 +7,31 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// acknowledgeTimeout bounds acknowledgeFork, which must also work for a result that arrived just before the caller's deadline.
+// acknowledgeTimeout bounds acknowledgeCommit, which must also work for an answer that arrived just before the caller's deadline.
 const acknowledgeTimeout = 5 * time.Second
 
-// acknowledgeFork tells the executor that the result of a commit to fork has arrived.
-// The fork exists in any case, so a failure is no error: the next commit then returns its result again.
-func (c *Client) acknowledgeFork(ctx context.Context, directory []byte, fork string) {
+// acknowledgeCommit tells the executor that the answer to request has arrived.
+// That answer is true in any case, so a failure is no error: the next commit then reports it again.
+func (c *Client) acknowledgeCommit(ctx context.Context, request *pb.CommitRequest) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), acknowledgeTimeout)
 	defer cancel()
-	_, _ = mutate(ctx, c, c.service.AcknowledgeFork, &pb.AcknowledgeForkRequest{Directory: directory, Fork: fork})
+	_, _ = mutate(ctx, c, c.service.AcknowledgeCommit,
+		&pb.AcknowledgeCommitRequest{Directory: request.GetDirectory(), AcknowledgementId: request.GetAcknowledgementId()})
+}
+
+// UnreportedCommit is a mount's last commit, whose result no caller had received when the mount ended.
+type UnreportedCommit struct {
+	// Applied is false for a commit that never will be. Generation is then 0.
+	Applied    bool   `json:"applied"`
+	RequestID  string `json:"request_id"`
+	Workspace  string `json:"workspace"`
+	Generation uint64 `json:"generation"`
+	Replayed   bool   `json:"replayed"`
+}
+
+func convertUnreported(commit *pb.UnreportedCommit) *UnreportedCommit {
+	if commit == nil {
+		return nil
+	}
+	return &UnreportedCommit{commit.GetGeneration() != 0, commit.GetRequestKey(), commit.GetWorkspace(), commit.GetGeneration(), commit.GetReplayed()}
 }

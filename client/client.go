@@ -198,7 +198,10 @@ func mutate[Request proto.Message, Response any](
 
 func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error {
 	if remote, ok := apierror.FromConnect(err); ok {
-		return &Error{Code: Code(remote.Code), Message: remote.Message, Conflicts: convertAll(remote.Conflicts, convertConflict)}
+		return &Error{
+			Code: Code(remote.Code), Message: remote.Message, Conflicts: convertAll(remote.Conflicts, convertConflict),
+			CommittedGeneration: remote.CommittedGeneration, isAnswer: true,
+		}
 	}
 	code := connect.CodeOf(err)
 	if connectErr, ok := errors.AsType[*connect.Error](err); ok && connectErr.Unwrap() != nil {

@@ -78,14 +78,14 @@ func (f *fakeExecutor) Unmount(_ context.Context, request *pb.UnmountRequest) (*
 const maxRequestBytes = 1 << 16
 
 // startExecutor serves on a path that is too long for sockaddr_un.
-func startExecutor(t *testing.T, executor *fakeExecutor) (*Client, *http.Server) {
+func startExecutor(t *testing.T, executor pbconnect.ExecutorServiceHandler) (*Client, *http.Server) {
 	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	socketPath := filepath.Join(directory, "socket")
 	return New(socketPath), serveExecutor(t, executor, socketPath)
 }
 
-func serveExecutor(t *testing.T, executor *fakeExecutor, socketPath string) *http.Server {
+func serveExecutor(t *testing.T, executor pbconnect.ExecutorServiceHandler, socketPath string) *http.Server {
 	path, release, err := socketpath.Shorten(socketPath)
 	require.NoError(t, err)
 	t.Cleanup(release)
@@ -224,4 +224,43 @@ func TestCancellationReachesTheExecutor(t *testing.T) {
 	_, err := client.ListMounts(ctx)
 	require.ErrorIs(t, err, context.Canceled)
 	<-isEnded
+}
+
+// unmountRefuser refuses every unmount but a discard. Only a mount's commit gives it changes.
+type unmountRefuser struct{ *fakeExecutor }
+
+func (u unmountRefuser) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	if !request.GetDiscard() {
+		return nil, apierror.New(apierror.Busy, "a process uses the mount")
+	}
+	return u.fakeExecutor.Unmount(ctx, request)
+}
+
+func (unmountRefuser) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	return &pb.GetStatusResponse{}, nil
+}
+
+func TestFailedRerunWithoutChangesKeepsTheFirstExecution(t *testing.T) {
+	conflict := &apierror.Error{Code: apierror.Conflict, Conflicts: []*pb.Conflict{{Path: []byte("file")}}}
+	executor := &fakeExecutor{commitErrors: []error{conflict}, hasChanges: map[string]bool{}}
+	client, _ := startExecutor(t, unmountRefuser{executor})
+	var paths []string
+	failure := errors.New("failed")
+	result, err := client.Run(t.Context(), "ws", RunOptions{Retries: 1}, func(_ context.Context, mount Mount) error {
+		if paths = append(paths, mount.Path); len(paths) == 2 {
+			return failure
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, failure)
+	require.ErrorContains(t, err, paths[1])
+	require.Equal(t, paths[0], result.KeptPath)
+	require.Contains(t, executor.hasChanges, paths[0])
+}
+
+func TestRunNamesAMountWhoseReplyWasLost(t *testing.T) {
+	client, _ := startExecutor(t, unmountRefuser{&fakeExecutor{mountErrors: []error{apierror.New(apierror.OutcomeUnknown, "no reply")}}})
+	result, err := client.Run(t.Context(), "ws", RunOptions{}, nil)
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.NotEmpty(t, result.KeptPath)
 }

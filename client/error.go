@@ -34,21 +34,25 @@ const (
 	ErrNoSpace     = Code(apierror.NoSpace)
 )
 
-// ErrOutcomeUnknown means that the request may be applied. Another Commit of the
-// mount, or a repeat with the same RequestID, returns its one true result.
+// ErrOutcomeUnknown means that the request may be applied. Repeat a Commit with the same options,
+// or another call with the same RequestID, to get its one true result.
 const ErrOutcomeUnknown = Code(apierror.OutcomeUnknown)
 
 func (c Code) Error() string { return string(c) }
 
-// IsRetryable reports whether repeating the call can succeed.
-func (c Code) IsRetryable() bool { return apierror.Code(c).IsRetryable() }
+// IsRetryable reports whether the request will never be applied, and a new one can succeed.
+func (c Code) IsRetryable() bool { return c != ErrOutcomeUnknown && apierror.Code(c).IsRetryable() }
 
 // Error is the error of every call.
 type Error struct {
 	Code      Code
 	Message   string
 	Conflicts []Conflict
-	cause     error
+	// CommittedGeneration is 0, unless Commit found an earlier commit that was applied, and whose result no caller had received.
+	CommittedGeneration uint64
+	cause               error
+	// isAnswer says that the executor sent the error.
+	isAnswer bool
 }
 
 func (e *Error) Error() string { return e.Message }

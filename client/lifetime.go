@@ -81,7 +81,7 @@ func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, option
 func nameKeptMount(err error, path string) error {
 	named := fmt.Errorf("%w; the mount at %q is left in place", err, path)
 	if original, ok := errors.AsType[*Error](err); ok {
-		return &Error{Code: original.Code, Message: named.Error(), Conflicts: original.Conflicts, cause: named}
+		return &Error{Code: original.Code, Message: named.Error(), Conflicts: original.Conflicts, CommittedGeneration: original.CommittedGeneration, cause: named}
 	}
 	return named
 }
@@ -162,9 +162,12 @@ func newKeptMount(path string, code Code, message string) KeptMount {
 type CleanupResult struct {
 	Unmounted []string    `json:"unmounted"`
 	Kept      []KeptMount `json:"kept"`
+	// UnreportedCommits has those of the unmounted mounts.
+	UnreportedCommits []UnreportedCommit `json:"unreported_commits,omitempty"`
 }
 
 // Cleanup unmounts the selected mounts. It keeps each that is in use, has unsaved changes, or was mounted or renewed within its TTL.
+// Without Discard it also keeps one whose applied commit no caller knows of.
 func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupResult, error) {
 	result := CleanupResult{Unmounted: []string{}, Kept: []KeptMount{}}
 	if options.Discard && len(options.Labels) == 0 {
@@ -180,8 +183,13 @@ func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupRe
 		if !isSelected {
 			continue
 		}
-		request := &pb.UnmountRequest{Directory: []byte(mount.Path), Discard: options.Discard, UnlessRenewed: true}
-		if _, err := mutate(ctx, c, c.service.Unmount, request); err == nil {
+		request := &pb.UnmountRequest{
+			Directory: []byte(mount.Path), MountId: mount.ID, Discard: options.Discard, UnlessRenewed: true, UnlessUnreported: !options.Discard,
+		}
+		if response, err := mutate(ctx, c, c.service.Unmount, request); err == nil {
+			if commit := convertUnreported(response.GetUnreportedCommit()); commit != nil {
+				result.UnreportedCommits = append(result.UnreportedCommits, *commit)
+			}
 			result.Unmounted = append(result.Unmounted, mount.Path)
 		} else if !errors.Is(err, ErrNotFound) {
 			result.Kept = append(result.Kept, newKeptMount(mount.Path, GetCode(err), err.Error()))

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"syscall"
@@ -227,6 +228,7 @@ type CommitResult struct {
 }
 
 // Commit saves the changes of the mount at directory as a new generation. After any error the mount keeps them.
+// After ErrOutcomeUnknown, repeat the call with the same options.
 func (c *Client) Commit(ctx context.Context, directory string, options CommitOptions) (CommitResult, error) {
 	waitForForks()
 	path, err := encodeDirectory(directory)
@@ -241,7 +243,7 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		Directory: path, Message: options.Message, Author: options.Author, Merge: merge,
 		RequireUnchanged: encodePaths(options.RequireUnchanged), RequireHead: options.RequireHead,
 		AllowOpenFiles: options.AllowOpenFiles, ToFork: options.ToFork, RequestKey: options.RequestID, Provisional: options.provisional,
-		CanAcknowledge: true, Paths: encodePaths(options.Paths),
+		AcknowledgementId: rand.Text(), Paths: encodePaths(options.Paths),
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id
@@ -251,8 +253,8 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		call = c.service.CommitPaths
 	}
 	response, err := mutate(ctx, c, call, request)
-	if response.GetNeedsAcknowledgement() {
-		c.acknowledgeFork(ctx, path, response.GetWorkspace())
+	if failure, _ := errors.AsType[*Error](err); response.GetNeedsAcknowledgement() || failure != nil && failure.isAnswer && failure.Code != ErrOutcomeUnknown {
+		c.acknowledgeCommit(ctx, request)
 	}
 	return convertCommitResult(response), err
 }
@@ -301,14 +303,25 @@ type UnmountOptions struct {
 	Discard bool
 }
 
-// Unmount removes the mount at directory. It gives ErrBusy while a process can still write there.
+// UnmountResult is the result of UnmountWithResult.
+type UnmountResult struct {
+	UnreportedCommit *UnreportedCommit `json:"unreported_commit,omitempty"`
+}
+
+// Unmount removes the mount at directory. It gives ErrBusy while a process can still write there. It never applies a commit whose outcome is unknown.
 func (c *Client) Unmount(ctx context.Context, directory string, options UnmountOptions) error {
+	_, err := c.UnmountWithResult(ctx, directory, options)
+	return err
+}
+
+// UnmountWithResult is Unmount for a caller that needs the outcome of a commit which ended with ErrOutcomeUnknown.
+func (c *Client) UnmountWithResult(ctx context.Context, directory string, options UnmountOptions) (UnmountResult, error) {
 	path, err := encodeDirectory(directory)
 	if err != nil {
-		return err
+		return UnmountResult{}, err
 	}
-	_, err = mutate(ctx, c, c.service.Unmount, &pb.UnmountRequest{Directory: path, Discard: options.Discard})
-	return err
+	response, err := mutate(ctx, c, c.service.Unmount, &pb.UnmountRequest{Directory: path, Discard: options.Discard})
+	return UnmountResult{convertUnreported(response.GetUnreportedCommit())}, err
 }
 
 // waitForForks returns once the children that this process is starting have called exec. Until then each has a copy

@@ -120,8 +120,8 @@ func encodeDirectory(directory string) ([]byte, error) {
 
 // checkNotWorkingDirectory refuses to mount on this process's empty working directory, in which it would then miss the snapshot.
 func checkNotWorkingDirectory(directory string) error {
-	working, workingErr := os.Stat(".")
-	if target, err := os.Stat(directory); err != nil || workingErr != nil || !os.SameFile(working, target) {
+	working, _ := os.Stat(".") // SameFile is false for nil.
+	if target, _ := os.Stat(directory); !os.SameFile(working, target) {
 		return nil
 	}
 	if entries, _ := os.ReadDir(directory); len(entries) > 0 {

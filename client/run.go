@@ -92,7 +92,8 @@ type RunResult struct {
 }
 
 // Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
-// unless ctx has ended and a mount is kept, which the error then names.
+// unless it must name a mount: the kept one after ctx has ended, or a second one that could not be removed.
+// After ErrOutcomeUnknown, call Commit on KeptPath with options.Commit.
 //
 // After a conflict it waits for a reservation on the conflicting paths and calls work again on a new
 // snapshot, so that competing runs execute at most twice each. Unsaved work is never discarded,
@@ -125,8 +126,8 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 			r.finish(ctx, path, err == nil)
 			return r.result, err
 		}
-		r.discardKeptMount(ctx)
-		r.result.KeptPath, r.result.Conflicts = path, append(r.result.Conflicts, conflict.err.Conflicts...)
+		r.replaceKeptMount(ctx, path)
+		r.result.Conflicts = append(r.result.Conflicts, conflict.err.Conflicts...)
 		if r.result.Executions > options.Retries {
 			return r.result, conflict.err
 		}
@@ -150,6 +151,8 @@ type run struct {
 	result    RunResult
 	// stopRenewals has an element for each mount with a TTL.
 	stopRenewals []func()
+	// leftPaths are the mounts beside KeptPath that could not be removed. The run's error names them, and they keep their TTL.
+	leftPaths []string
 }
 
 // addTiming counts the time since start for phase, in whole microseconds.
@@ -211,7 +214,9 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	r.addTiming("mount", start)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		// The work has not started, so no commit is in doubt.
-		_ = r.unmount(ctx, directory, UnmountOptions{})
+		if err := r.unmount(ctx, directory, UnmountOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+			r.addLeftMount(directory)
+		}
 		return "", newError(ErrUnavailable, "mount %q: %w", directory, errors.New(err.Error()))
 	}
 	if err != nil {
@@ -245,8 +250,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	}
 	if errors.Is(err, ErrOutcomeUnknown) {
 		// Only this mount can resolve the commit, so it stays.
-		r.discardKeptMount(ctx)
-		r.result.KeptPath = mount.Path
+		r.replaceKeptMount(ctx, mount.Path)
 		return "", err
 	}
 	r.result.Generation, r.result.Changed, r.result.Skipped = commit.Generation, commit.Changed, commit.Skipped
@@ -259,12 +263,42 @@ func (r *run) finish(ctx context.Context, path string, saved bool) {
 	if path == "" {
 		return
 	}
-	kept := r.unmount(ctx, path, UnmountOptions{Discard: r.result.Replayed}) != nil
-	if saved || kept {
+	err := r.unmount(ctx, path, UnmountOptions{Discard: r.result.Replayed && r.options.Commit.RequestID != ""})
+	switch {
+	case err == nil && saved:
 		r.discardKeptMount(ctx)
+	case err == nil:
+	case saved || errors.Is(err, ErrUncommittedChanges) || r.result.KeptPath != "" && r.hasChanges(ctx, path):
+		r.replaceKeptMount(ctx, path)
+	default:
+		r.addLeftMount(path)
 	}
-	if kept {
+}
+
+// hasChanges reports whether the mount at path is known to have uncommitted changes of content.
+func (r *run) hasChanges(ctx context.Context, path string) bool {
+	ctx, endGracePeriod := withGracePeriod(ctx)
+	defer endGracePeriod()
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
+	status, _ := r.client.GetStatus(ctx, path) // After a failure, no change is known.
+	return slices.ContainsFunc(status.Changes, func(change Change) bool { return change.Kind != Touched })
+}
+
+// replaceKeptMount makes path the kept mount, and discards the one that it supersedes.
+func (r *run) replaceKeptMount(ctx context.Context, path string) {
+	if r.discardKeptMount(ctx); r.result.KeptPath != "" {
+		r.leftPaths = append(r.leftPaths, r.result.KeptPath)
+	}
+	r.result.KeptPath = path
+}
+
+// addLeftMount records a mount that could not be removed, and that supersedes no other.
+func (r *run) addLeftMount(path string) {
+	if r.result.KeptPath == "" {
 		r.result.KeptPath = path
+	} else {
+		r.leftPaths = append(r.leftPaths, path)
 	}
 }
 

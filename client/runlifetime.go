@@ -41,6 +41,11 @@ func (r *run) end(ctx context.Context, err error) error {
 	if r.options.DiscardOnFailure && err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		r.discardKeptMount(ctx)
 	}
+	for _, path := range r.leftPaths {
+		if err != nil {
+			err = nameKeptMount(err, path)
+		}
+	}
 	if r.result.KeptPath == "" {
 		return err
 	}

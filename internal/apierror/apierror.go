@@ -66,7 +66,7 @@ var connectCodes = map[Code]connect.Code{
 	NoSpace:            connect.CodeResourceExhausted,
 }
 
-// IsRetryable reports whether repeating the request can succeed.
+// IsRetryable reports whether repeating a command with its request ID can succeed. Clients may not repeat after OutcomeUnknown in general.
 func (c Code) IsRetryable() bool {
 	return c == Unavailable || c == Busy || c == NoSpace || c == OutcomeUnknown
 }
@@ -78,7 +78,9 @@ type Error struct {
 	Conflicts []*pb.Conflict
 	// LeaderID accompanies NotLeader when the leader is known.
 	LeaderID uint64
-	cause    error
+	// CommittedGeneration is as in pb.Error.
+	CommittedGeneration uint64
+	cause               error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -94,7 +96,7 @@ func New(code Code, format string, arguments ...any) *Error {
 func From(err error) *Error {
 	result := &Error{Code: Internal, Message: err.Error(), cause: err}
 	if coded, ok := errors.AsType[*Error](err); ok {
-		result.Code, result.Conflicts, result.LeaderID = coded.Code, coded.Conflicts, coded.LeaderID
+		result.Code, result.Conflicts, result.LeaderID, result.CommittedGeneration = coded.Code, coded.Conflicts, coded.LeaderID, coded.CommittedGeneration
 		return result
 	}
 	switch {
@@ -112,7 +114,10 @@ func HasCode(err error, code Code) bool { return err != nil && From(err).Code ==
 // ToProto returns the wire form of a non-nil error.
 func ToProto(err error) *pb.Error {
 	coded := From(err)
-	return &pb.Error{Code: string(coded.Code), Message: strings.ToValidUTF8(coded.Message, "\uFFFD"), Conflicts: coded.Conflicts, LeaderId: coded.LeaderID}
+	return &pb.Error{
+		Code: string(coded.Code), Message: strings.ToValidUTF8(coded.Message, "\uFFFD"), Conflicts: coded.Conflicts, LeaderId: coded.LeaderID,
+		CommittedGeneration: coded.CommittedGeneration,
+	}
 }
 
 // FromProto is the inverse of ToProto. It returns nil for a nil message.
@@ -120,7 +125,10 @@ func FromProto(message *pb.Error) error {
 	if message == nil {
 		return nil
 	}
-	return &Error{Code: Code(message.GetCode()), Message: message.GetMessage(), Conflicts: message.GetConflicts(), LeaderID: message.GetLeaderId()}
+	return &Error{
+		Code: Code(message.GetCode()), Message: message.GetMessage(), Conflicts: message.GetConflicts(), LeaderID: message.GetLeaderId(),
+		CommittedGeneration: message.GetCommittedGeneration(),
+	}
 }
 
 // ToConnect converts a handler's error, which may be nil, for the wire.

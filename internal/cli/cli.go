@@ -60,7 +60,7 @@ func (a *app) newRootCommand() *cobra.Command {
 commits the run's changes as a new generation unless they conflict.
 
 Exit codes: 0 done; 1 failed; 2 usage; 3 conflict; 75 not applied, retry;
-76 outcome unknown, commit again to learn it.`
+76 outcome unknown, repeat the commit with the same flags to learn it.`
 	root.Example = `  snapws dev up --detach
   snapws create notes --from ./notes
   snapws run notes -- sh -c 'date >> log.txt'

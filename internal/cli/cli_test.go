@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -29,7 +30,7 @@ func TestExitCodes(t *testing.T) {
 		for code := range strings.FieldsSeq(codes) {
 			report := newErrorReport(&partialFailure{error: &client.Error{Code: client.Code(code)}})
 			require.Equal(t, exitCode, getExitCode(report.Code), code)
-			require.Equal(t, exitCode >= 75, report.Retryable, code)
+			require.Equal(t, exitCode == 75, report.Retryable, code)
 		}
 	}
 }
@@ -95,4 +96,14 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	require.NoError(t, applyEnvironment(flags))
 	require.NoError(t, applyFile(flags, "first = 'file'\nsecond-name = 'file'\nthird = 3"))
 	require.Equal(t, []any{"flag", "environment", 3}, []any{*first, *second, *third})
+}
+
+func TestCommitCommandOfARunHasAllItsOptions(t *testing.T) {
+	command := formatCommitCommand("/run/s", "/tmp/kept mount", client.CommitOptions{
+		Message: "It's $done", Author: "ada", Merge: client.MergeUnion, RequireUnchanged: []string{"a b", ""}, RequireHead: true, RequestID: "job",
+	})
+	words, err := exec.Command("sh", "-c", `printf '%s|' `+command).Output()
+	require.NoError(t, err)
+	require.Equal(t, "snapws|commit|/tmp/kept mount|--socket=/run/s|--request-id=job|--merge=union|--require-unchanged=a b|--require-unchanged=.|"+
+		"--require-head|--author=ada|--message=It's $done|", string(words))
 }

@@ -97,6 +97,9 @@ mounted or renewed within its TTL.`, "snapws cleanup --older-than 6h\nsnapws cle
 			}
 			return a.printApplied(result, func(out *textWriter) {
 				out.printLine("unmounted %d, kept %d", len(result.Unmounted), len(result.Kept))
+				for _, commit := range result.UnreportedCommits {
+					out.printUnreported(commit)
+				}
 				for _, mount := range result.Kept {
 					out.printLine("%s\t%s", formatPath(mount.Path), mount.Message)
 				}

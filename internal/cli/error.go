@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,23 +42,24 @@ func getExitCode(code apierror.Code) int {
 }
 
 type errorReport struct {
-	Code      apierror.Code     `json:"code"`
-	Message   string            `json:"message"`
-	Retryable bool              `json:"retryable"`
-	Conflicts []client.Conflict `json:"conflicts,omitzero"`
+	Code                apierror.Code     `json:"code"`
+	Message             string            `json:"message"`
+	Retryable           bool              `json:"retryable"`
+	Conflicts           []client.Conflict `json:"conflicts,omitzero"`
+	CommittedGeneration uint64            `json:"committed_generation,omitzero"`
 }
 
 func newErrorReport(err error) errorReport {
 	report := errorReport{Code: apierror.From(err).Code, Message: err.Error()}
 	if clientErr, ok := errors.AsType[*client.Error](err); ok {
-		report.Code = apierror.Code(clientErr.Code)
+		report.Code, report.CommittedGeneration = apierror.Code(clientErr.Code), clientErr.CommittedGeneration
 		if report.Code == apierror.Conflict {
 			report.Conflicts = clientErr.Conflicts
 		}
 	} else if report.Code == apierror.Internal && errors.Is(err, os.ErrPermission) {
 		report.Code = apierror.PermissionDenied
 	}
-	report.Retryable = report.Code.IsRetryable()
+	report.Retryable = client.Code(report.Code).IsRetryable()
 	return report
 }
 
@@ -98,10 +100,39 @@ func getAdvice(command *cobra.Command, code apierror.Code) string {
 		return fmt.Sprintf("Run '%s --help' for usage.\n", command.CommandPath())
 	case code == apierror.UncommittedChanges:
 		return "'snapws status DIR' lists them. Commit them, or drop them with 'snapws unmount DIR --discard'.\n"
-	case code == apierror.OutcomeUnknown && command.Flags().Changed("to-fork"):
-		return "Repeat the same command, with --to-fork, to get its one true result.\n"
-	case code == apierror.OutcomeUnknown && (command.Name() == "commit" || command.Name() == "run"):
-		return "Run 'snapws commit DIR' again to get the commit's one true result.\n"
+	case code != apierror.OutcomeUnknown || command.Name() == "run": // The error of run has the command that gets its result.
+		return ""
+	case command.Name() == "commit" || command.Flags().Changed("request-id"):
+		return "Repeat the same command, with the same flags, to get its one true result.\n"
+	case command.Flags().Lookup("request-id") != nil:
+		return "Without --request-id a repeat is a new request, so first check whether this one was applied.\n"
 	}
 	return ""
 }
+
+// formatCommitCommand returns the shell command that repeats a run's commit on its kept mount.
+func formatCommitCommand(socket, directory string, options client.CommitOptions) string {
+	words := []string{"snapws", "commit", quoteWord(directory)}
+	addFlag := func(name string, values ...string) {
+		for _, value := range values {
+			if value != "" {
+				words = append(words, "--"+name+"="+quoteWord(value))
+			}
+		}
+	}
+	addFlag("socket", socket)
+	addFlag("request-id", options.RequestID)
+	addFlag("merge", string(options.Merge))
+	for _, path := range options.RequireUnchanged {
+		addFlag("require-unchanged", cmp.Or(path, "."))
+	}
+	if options.RequireHead {
+		words = append(words, "--require-head")
+	}
+	addFlag("author", options.Author)
+	addFlag("message", options.Message)
+	return strings.Join(words, " ")
+}
+
+// quoteWord quotes text for a POSIX shell.
+func quoteWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }

@@ -111,7 +111,9 @@ func (a *app) printCommitted(result client.CommitResult, err error) error {
 		return err
 	}
 	return a.printApplied(result, func(out *textWriter) {
-		if out.printSkipped(result.Skipped); result.Changed {
+		if out.printSkipped(result.Skipped); result.Replayed {
+			out.printLine("Replayed: an earlier request with this ID gave generation %d of %s, and this command saved nothing", result.Generation, result.Workspace)
+		} else if result.Changed {
 			out.printLine("Committed generation %d of %s", result.Generation, result.Workspace)
 		} else {
 			out.printLine("No changes since generation %d", result.Generation)

@@ -88,7 +88,7 @@ func importDirectories(
 			defer func() { report(int(doneCount.Add(1)), len(entries)) }()
 			workspace := prefix + entry.Name()
 			outcome, err := importSource(ctx, executor, filepath.Join(parent, entry.Name()), workspace, exists[workspace])
-			if code := client.GetCode(err); err != nil && code.IsRetryable() && code != client.ErrBusy {
+			if code := client.GetCode(err); code == client.ErrOutcomeUnknown || code.IsRetryable() && code != client.ErrBusy {
 				return err
 			} else if err != nil {
 				outcome = importOutcome{Status: "failed", Error: err.Error()}

@@ -67,8 +67,8 @@ func (a *app) newCommitCommand() *cobra.Command {
 	command := a.newClientCommand("commit DIR", `Save a mount's changes as a new generation
 
 The commit is refused (exit 3) if another commit changed one of its paths after the
-mount's base. After any failure the mount keeps its changes. After exit 76, commit
-again to get the one true result. A mount can commit many times.`,
+mount's base. After any failure the mount keeps its changes. After exit 76, repeat
+the command with the same flags to get the one true result. A mount can commit many times.`,
 		`snapws commit /tmp/notes -m "Add the plan"
 snapws commit /tmp/notes --merge union
 snapws commit /tmp/notes --path memory.jsonl
@@ -118,10 +118,16 @@ It refuses while there are uncommitted changes, or a process can still write the
 		`snapws unmount /tmp/notes
 snapws unmount /tmp/notes --discard`,
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			if err := executor.Unmount(ctx, arguments[0], options); err != nil {
+			result, err := executor.UnmountWithResult(ctx, arguments[0], options)
+			if err != nil {
 				return err
 			}
-			return a.printApplied(struct{}{}, func(out *textWriter) { out.printLine("Unmounted %s", formatPath(arguments[0])) })
+			return a.printApplied(result, func(out *textWriter) {
+				if result.UnreportedCommit != nil {
+					out.printUnreported(*result.UnreportedCommit)
+				}
+				out.printLine("Unmounted %s", formatPath(arguments[0]))
+			})
 		})
 	command.Flags().BoolVar(&options.Discard, "discard", false, "drop uncommitted changes")
 	return command

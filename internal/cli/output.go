@@ -69,6 +69,14 @@ func (w *textWriter) printSkipped(skipped []client.SkippedPath) {
 	}
 }
 
+func (w *textWriter) printUnreported(commit client.UnreportedCommit) {
+	if commit.Applied {
+		w.printLine("The last commit (request ID %q) was applied as generation %d of %s", commit.RequestID, commit.Generation, commit.Workspace)
+	} else {
+		w.printLine("The last commit (request ID %q) to %s was not applied", commit.RequestID, commit.Workspace)
+	}
+}
+
 // escapeText replaces control and format characters, and bytes that are not UTF-8, with Go's escapes.
 func escapeText(text string) string {
 	var escaped strings.Builder

@@ -134,6 +134,9 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	if !utf8.ValidString(report.KeptPath) {
 		report.KeptPathBase64 = []byte(report.KeptPath)
 	}
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w\nTo get the commit's one true result, run: %s", err, formatCommitCommand(a.socket, report.KeptPath, options.Commit))
+	}
 	switch {
 	case a.json && err != nil:
 		return &partialFailure{err, report}

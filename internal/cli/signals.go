@@ -65,8 +65,11 @@ func waitForSignalDelivery() {
 		}
 		return false
 	}
-	// The first pass can read a thread just before it takes a signal that a later read no longer finds pending.
-	for deadline := time.Now().Add(signalDeliveryTimeout); (isDelivering() || isDelivering()) && time.Now().Before(deadline); {
-		time.Sleep(100 * time.Microsecond)
+	// One pass can read a thread just before it takes a signal that a later read no longer finds pending, so it takes two in a row.
+	for idleCount, deadline := 0, time.Now().Add(signalDeliveryTimeout); idleCount < 2 && time.Now().Before(deadline); idleCount++ {
+		if isDelivering() {
+			idleCount = -1
+			time.Sleep(100 * time.Microsecond)
+		}
 	}
 }

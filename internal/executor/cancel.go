@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -43,7 +44,7 @@ func (s *service) CancelMount(ctx context.Context, request *pb.CancelMountReques
 	if m.isRemoved || m.record.GetCallId() != callID || !mayUse(ctx, m.record) {
 		return &pb.UnmountResponse{}, nil
 	}
-	if err := m.commitState.ResolvePending(ctx); err != nil {
+	if err := cmp.Or(m.commitState.WithdrawPending(ctx), m.checkReported()); err != nil {
 		return nil, err
 	}
 	return &pb.UnmountResponse{}, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })

@@ -108,7 +108,7 @@ func (s *service) checkpointForDrain(ctx context.Context, m *mount, ttl time.Dur
 		if m.isRemoved {
 			return nil, nil
 		}
-		if err := m.commitState.ResolvePending(ctx); err != nil {
+		if err := m.commitState.WithdrawPending(ctx); err != nil {
 			return nil, err
 		}
 		response, _, err := s.checkpointMount(ctx, m, ttl, true)

@@ -35,7 +35,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	}
 	resolveContext, cancel := context.WithTimeout(ctx, statusResolveTimeout)
 	defer cancel()
-	if err := m.commitState.ResolvePending(resolveContext); err != nil {
+	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		slog.Debug("the changes of a pending commit are listed as unsaved", "error", err)
 	}
 	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)
@@ -52,14 +52,38 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	if err := validateCommit(request); err != nil {
 		return nil, err
 	}
-	m, err := s.acquireResolved(ctx, request.GetDirectory())
+	found, err := s.mounts.find(request.GetDirectory(), getCaller(ctx))
 	if err != nil {
 		return nil, err
 	}
-	defer m.release()
-	if err := s.recoverMount(ctx, m); err != nil {
+	found.commitCallCount.Add(1)
+	defer found.commitCallCount.Add(-1)
+	m, err := s.acquireForCommit(ctx, found)
+	if err != nil {
 		return nil, err
 	}
+	isLockHandedOver := false
+	defer func() {
+		if !isLockHandedOver {
+			m.release()
+		}
+	}()
+	recoveryErr := s.recoverMount(ctx, m)
+	if m.isRemoved {
+		return nil, recoveryErr
+	}
+	answer := m.commitState.AnswerCommit(ctx, request, recoveryErr, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
+		if recoveryErr != nil {
+			return nil, recoveryErr
+		}
+		return s.executeCommit(ctx, m, request)
+	})
+	isLockHandedOver = m.settleAnswer(ctx, request.GetAcknowledgementId(), &answer)
+	return answer.Response, answer.Err
+}
+
+// executeCommit saves an acquired and recovered mount.
+func (s *service) executeCommit(ctx context.Context, m *mount, request *pb.CommitRequest) (*pb.CommitResponse, error) {
 	if request.GetAuthor() == "" {
 		request.Author = s.getAuthor(ctx)
 	}
@@ -76,15 +100,6 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 
 func (s *service) CommitPaths(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
 	return s.Commit(ctx, request)
-}
-
-func (s *service) AcknowledgeFork(ctx context.Context, request *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error) {
-	m, err := s.acquireMount(ctx, request.GetDirectory())
-	if err != nil {
-		return nil, err
-	}
-	defer m.release()
-	return &pb.AcknowledgeForkResponse{}, m.commitState.AcknowledgeFork(request.GetFork())
 }
 
 func validateCommit(request *pb.CommitRequest) error {
@@ -222,7 +237,7 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}
-	if err := next.commitState.KeepForkOutcome(m.commitState); err != nil {
+	if err := next.commitState.KeepRequests(m.commitState); err != nil {
 		return nil, err
 	}
 	if err := next.commitState.KeepReplacements(plan); err != nil {

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -56,7 +57,9 @@ type expiry struct {
 	// dueClock is when the next attempt may start. isRunning is set during one.
 	dueClock  atomic.Int64
 	isRunning atomic.Bool
-	// checkpointedTree is the content of the last attempt's checkpoint, which later attempts rely on for half its lifetime. The mount's lock guards both.
+	// checkpointedTree is the content of the last attempt's checkpoint, which later attempts rely on for half its lifetime, while it exists.
+	// The mount's lock guards the three fields.
+	checkpointID       []byte
 	checkpointedTree   *manifest.Tree
 	checkpointDeadline time.Time
 }
@@ -179,15 +182,22 @@ func (s *service) expireMount(ctx context.Context, m *mount) error {
 	e := &m.expiry
 	resolveContext, cancel := context.WithTimeout(ctx, expiryResolveTimeout)
 	defer cancel()
-	if err := m.commitState.ResolvePending(resolveContext); err != nil {
+	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		return err
 	}
 	if time.Now().After(e.checkpointDeadline) {
+		e.checkpointedTree = nil
+	} else if exists, err := s.hasCheckpoint(resolveContext, m.record.GetWorkspace().GetName(), e.checkpointID); err != nil {
+		return err
+	} else if !exists {
 		e.checkpointedTree = nil
 	}
 	check := func(capture *snapshot.Capture) error {
 		if e.checkpointedTree != nil && hasSameContent(*e.checkpointedTree, capture.Tree) {
 			return nil
+		}
+		if m.checkReported() != nil {
+			return apierror.New(apierror.UncommittedChanges, "the result of the last commit of %q needs a checkpoint", m.directory)
 		}
 		return m.checkSaved(ctx, capture)
 	}
@@ -211,8 +221,23 @@ func (s *service) expireMount(ctx context.Context, m *mount) error {
 	}
 	info := response.GetCheckpoint()
 	e.checkpointedTree, e.checkpointDeadline = &tree, time.Now().Add(time.Duration(info.GetExpiresNs()-info.GetCreatedNs())/2)
+	e.checkpointID = info.GetId()
 	logCheckpoint("made a checkpoint of a mount whose TTL had passed", m.directory, info)
 	return unmount()
+}
+
+func (s *service) hasCheckpoint(ctx context.Context, workspace string, checkpointID []byte) (bool, error) {
+	for request := (&pb.ListCheckpointsRequest{Workspace: workspace}); ; {
+		page, err := s.ListCheckpoints(ctx, request)
+		for _, info := range page.GetCheckpoints() {
+			if request.After = info.GetId(); bytes.Equal(info.GetId(), checkpointID) {
+				return true, nil
+			}
+		}
+		if !page.GetMore() {
+			return false, err
+		}
+	}
 }
 
 func hasSameContent(a, b manifest.Tree) bool {

@@ -281,24 +281,40 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
 		return nil, err
 	}
-	m, err := s.acquireResolved(ctx, request.GetDirectory())
+	m, err := s.acquireMount(ctx, request.GetDirectory())
 	if err != nil {
 		return nil, err
 	}
 	defer m.release()
+	if expected := request.GetMountId(); expected != "" && expected != m.record.GetPublicId() {
+		return nil, apierror.New(apierror.NotFound, "mount %s has ended, and %q now has mount %s", expected, m.directory, m.record.GetPublicId())
+	}
 	if request.GetUnlessRenewed() {
 		if err := s.checkNotRenewed(m); err != nil {
 			return nil, err
 		}
 	}
-	if request.GetDiscard() {
-		return &pb.UnmountResponse{}, s.endMount(ctx, m, nil)
+	if err := m.commitState.WithdrawPending(ctx); err != nil {
+		return nil, err
 	}
-	return &pb.UnmountResponse{}, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
+	if err := m.checkReported(); err != nil && request.GetUnlessUnreported() {
+		return nil, err
+	}
+	response := &pb.UnmountResponse{UnreportedCommit: m.commitState.DescribeUnreported()}
+	if request.GetDiscard() {
+		return response, s.endMount(ctx, m, nil)
+	}
+	return response, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
 }
 
 // endMount unmounts an acquired mount that has no pending commit. A nil check discards its changes.
 func (s *service) endMount(ctx context.Context, m *mount, check func(*snapshot.Capture) error) (err error) {
+	m.isEnding = true
+	defer func() {
+		if m.isEnding = false; m.isRemoved {
+			logUnreported(m.directory, m.commitState.DescribeUnreported())
+		}
+	}()
 	if err := s.recoverMount(ctx, m); m.isRemoved {
 		return nil
 	} else if err != nil && check != nil {
@@ -381,9 +397,11 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 	case damage != nil:
 		info.Problem = fmt.Sprintf("its base is damaged, so it cannot commit new content: %v", damage)
 	case status.hasPending:
-		info.Problem = "the outcome of its last commit is unknown; commit again to get it"
+		info.Problem = "the outcome of its last commit is unknown; repeat that commit, with the same options, to get it"
 	case s.session.IsExpired(status.id, record.GetIndex()):
 		info.Problem = "its lease expired; rebase it, or commit it with --to-fork"
+	case status.unreported != nil:
+		info.Problem = "no caller has received the result of its last commit; repeat that commit, with the same options, to get it"
 	}
 	if problem := s.describeExpiry(status); problem != "" {
 		info.Problem = strings.TrimPrefix(info.GetProblem()+"; "+problem, "; ")
@@ -420,13 +438,13 @@ func (s *service) acquireMount(ctx context.Context, directory []byte) (*mount, e
 	return m, nil
 }
 
-// acquireResolved is acquireMount for the calls that must resolve a pending commit first (I5).
+// acquireResolved is acquireMount for the calls other than Commit that must end a pending commit first (I5). It applies none.
 func (s *service) acquireResolved(ctx context.Context, directory []byte) (*mount, error) {
 	m, err := s.acquireMount(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	if err := m.commitState.ResolvePending(ctx); err != nil {
+	if err := m.commitState.WithdrawPending(ctx); err != nil {
 		m.release()
 		return nil, err
 	}

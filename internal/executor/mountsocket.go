@@ -32,19 +32,20 @@ const (
 
 // mountSocketProcedures are the calls that a mount socket may serve. Each needs a case in mountSocket.authorize.
 var mountSocketProcedures = map[string]bool{
-	pbconnect.ExecutorServiceCheckpointProcedure:       true,
-	pbconnect.ExecutorServiceListCheckpointsProcedure:  true,
-	pbconnect.ExecutorServiceDeleteCheckpointProcedure: true,
-	pbconnect.ExecutorServiceGetStatusProcedure:        true,
-	pbconnect.ExecutorServiceCommitPathsProcedure:      true,
-	pbconnect.ExecutorServiceCommitProcedure:           true,
-	pbconnect.ExecutorServiceRebaseProcedure:           true,
-	pbconnect.ExecutorServiceReadLogProcedure:          true,
-	pbconnect.ExecutorServiceDiffProcedure:             true,
-	pbconnect.ExecutorServiceReadPatchProcedure:        true,
-	pbconnect.ExecutorServiceListFilesProcedure:        true,
-	pbconnect.ExecutorServiceReadFileProcedure:         true,
-	pbconnect.ExecutorServiceWatchProcedure:            true,
+	pbconnect.ExecutorServiceCheckpointProcedure:        true,
+	pbconnect.ExecutorServiceListCheckpointsProcedure:   true,
+	pbconnect.ExecutorServiceDeleteCheckpointProcedure:  true,
+	pbconnect.ExecutorServiceGetStatusProcedure:         true,
+	pbconnect.ExecutorServiceCommitPathsProcedure:       true,
+	pbconnect.ExecutorServiceCommitProcedure:            true,
+	pbconnect.ExecutorServiceAcknowledgeCommitProcedure: true,
+	pbconnect.ExecutorServiceRebaseProcedure:            true,
+	pbconnect.ExecutorServiceReadLogProcedure:           true,
+	pbconnect.ExecutorServiceDiffProcedure:              true,
+	pbconnect.ExecutorServiceReadPatchProcedure:         true,
+	pbconnect.ExecutorServiceListFilesProcedure:         true,
+	pbconnect.ExecutorServiceReadFileProcedure:          true,
+	pbconnect.ExecutorServiceWatchProcedure:             true,
 }
 
 // A mountSocket serves one mount and its workspace to an untrusted run.
@@ -218,6 +219,8 @@ func (k *mountSocket) authorize(ctx context.Context, message any) error {
 		return k.checkWorkspace(ctx, request.GetWorkspace())
 	case *pb.DeleteCheckpointRequest:
 		return nil // Storage checks that the checkpoint is one of this mount.
+	case *pb.AcknowledgeCommitRequest:
+		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.RebaseRequest:
 		return k.translateDirectory(ctx, &request.Directory)
 	case *pb.CommitRequest:

@@ -23,8 +23,9 @@ import (
 //
 //   - The session holds every stored mount's ID before its first renewal, which would otherwise release that pin.
 //   - A rebase that was interrupted leaves several records for one directory. The one whose snapshot is published stays.
-//   - A record is removed only if its snapshot was never published or has ended. After any other failure, the mount keeps its changes (I6).
-//   - Recovery never commits: a pending commit is sent again only when a client asks about its mount.
+//   - A record is removed only if its snapshot was never published or has ended, and no commit's result would end with it.
+//     After any other failure, the mount keeps its changes (I6).
+//   - Recovery never commits: a pending commit is sent again only by the next commit.
 
 const (
 	// startupRecoveryTimeout bounds how long recovery delays the socket. Later calls wait for their own mount only.
@@ -175,7 +176,10 @@ func (s *service) recoverMount(ctx context.Context, m *mount) error {
 		}
 		failure = cmp.Or(failure, err)
 	}
-	if s.thawAfterRecovery(m, failure); failure != nil {
+	if s.thawAfterRecovery(m, failure); failure == nil && !m.isEnding && (m.commitState.HasPending() || m.checkReported() != nil) {
+		m.recoveryErr = apierror.New(apierror.NotFound, "the snapshot at %q is gone, and only the result of its last commit is left", m.directory)
+		return m.recoveryErr
+	} else if failure != nil {
 		m.recoveryErr = fmt.Errorf("cannot recover the mount at %q, whose changes are kept: %w", m.directory, failure)
 		return m.recoveryErr
 	}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -63,9 +64,29 @@ func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*p
 			return nil, apierror.New(apierror.InvalidArgument, "request ID %q was used for the mount at %q, and this request has another directory or other options",
 				request.GetRequestKey(), record.GetDirectory())
 		}
+		if status.recoveryErr != nil {
+			var err error
+			if status, err = s.recoverKeyedMount(ctx, m); status == nil {
+				return nil, err
+			}
+		}
 		info := s.describeMount(status)
 		info.Replayed = true
 		return info, nil
 	}
 	return nil, nil
+}
+
+// recoverKeyedMount returns the status of m once its directory shows the snapshot, or nil and no error if the mount has ended.
+func (s *service) recoverKeyedMount(ctx context.Context, m *mount) (*mountStatus, error) {
+	if err := m.acquire(ctx); err != nil {
+		return nil, writeback.MarkUnapplied(err)
+	}
+	defer m.release()
+	if err := s.recoverMount(ctx, m); m.isRemoved {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return m.getStatus(), nil
 }

@@ -85,6 +85,9 @@ type mount struct {
 	status      atomic.Pointer[mountStatus]
 	preparation preparation
 	expiry      expiry
+	// commitCallCount counts the calls of Commit that hold or await the lock. awaited is the acknowledgement that the last one needs, or nil.
+	commitCallCount atomic.Int32
+	awaited         atomic.Pointer[awaitedAcknowledgement]
 
 	// The lock guards the other fields.
 	*instance
@@ -93,6 +96,8 @@ type mount struct {
 	// recoveryErr says why the instance has no snapshot.
 	recoveryErr error
 	isRemoved   bool
+	// isEnding is set during endMount, which may remove a mount that has an unreported commit.
+	isEnding bool
 	// socket is nil for a mount without one.
 	socket *mountSocket
 }
@@ -104,6 +109,7 @@ type mountStatus struct {
 	base        writeback.Base
 	snapshot    snapshot.Mount
 	hasPending  bool
+	unreported  *pb.UnreportedCommit
 	expiry      *expiry
 	recoveryErr error
 	// rebasedGeneration is that of the last live rebase, or 0.
@@ -117,7 +123,7 @@ func (m *mount) listInstances() []*instance {
 func (m *mount) getStatus() *mountStatus {
 	return &mountStatus{
 		id: m.id, record: m.record, view: m.view, base: m.getBase(), snapshot: m.snapshot, hasPending: m.commitState.HasPending(), recoveryErr: m.recoveryErr,
-		rebasedGeneration: m.getRebasedGeneration(), expiry: &m.expiry,
+		rebasedGeneration: m.getRebasedGeneration(), expiry: &m.expiry, unreported: m.commitState.DescribeUnreported(),
 	}
 }
 

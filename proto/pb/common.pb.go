@@ -430,9 +430,11 @@ type Error struct {
 	Message   string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Conflicts []*Conflict            `protobuf:"bytes,3,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Set with the code not_leader, when the leader is known.
-	LeaderId      uint64 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderId uint64 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// Commit: the generation of the mount's earlier commit, which was applied although no caller had received its result.
+	CommittedGeneration uint64 `protobuf:"varint,5,opt,name=committed_generation,json=committedGeneration,proto3" json:"committed_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -489,6 +491,13 @@ func (x *Error) GetConflicts() []*Conflict {
 func (x *Error) GetLeaderId() uint64 {
 	if x != nil {
 		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *Error) GetCommittedGeneration() uint64 {
+	if x != nil {
+		return x.CommittedGeneration
 	}
 	return 0
 }
@@ -909,12 +918,13 @@ const file_common_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2\x1f.snapws.v1.Conflict.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
 	"\tconflicts\x18\x03 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12\x1b\n" +
-	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\"\xa8\x01\n" +
+	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x121\n" +
+	"\x14committed_generation\x18\x05 \x01(\x04R\x13committedGeneration\"\xa8\x01\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +

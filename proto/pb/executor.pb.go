@@ -989,8 +989,8 @@ type CommitRequest struct {
 	Author string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
 	// The caller will rerun after a conflict, so a refusal is not recorded under request_key.
 	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// The caller calls AcknowledgeFork if the response asks for it.
-	CanAcknowledge bool `protobuf:"varint,20,opt,name=can_acknowledge,json=canAcknowledge,proto3" json:"can_acknowledge,omitempty"`
+	// Random. A caller that sets it calls AcknowledgeCommit. Without it, an answer counts as received once it is sent.
+	AcknowledgementId string `protobuf:"bytes,21,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
 	// If set, only the changes at or below these paths are saved, with the directories and atomic groups that they need.
 	Paths         [][]byte `protobuf:"bytes,30,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1104,11 +1104,11 @@ func (x *CommitRequest) GetProvisional() bool {
 	return false
 }
 
-func (x *CommitRequest) GetCanAcknowledge() bool {
+func (x *CommitRequest) GetAcknowledgementId() string {
 	if x != nil {
-		return x.CanAcknowledge
+		return x.AcknowledgementId
 	}
-	return false
+	return ""
 }
 
 func (x *CommitRequest) GetPaths() [][]byte {
@@ -1127,7 +1127,7 @@ type CommitResponse struct {
 	Skipped    []*SkippedPath         `protobuf:"bytes,5,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	// This is the result of an earlier request with the same request_key.
 	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
-	// This is the result of a commit to a fork, and the request had can_acknowledge.
+	// The request had an acknowledgement_id, and the mount keeps this result until AcknowledgeCommit.
 	NeedsAcknowledgement bool `protobuf:"varint,20,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
 	// The milliseconds of this call, by phase.
 	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -1221,29 +1221,28 @@ func (x *CommitResponse) GetTimings() map[string]float64 {
 	return nil
 }
 
-type AcknowledgeForkRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Directory []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	// The response's workspace.
-	Fork          string `protobuf:"bytes,2,opt,name=fork,proto3" json:"fork,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type AcknowledgeCommitRequest struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Directory         []byte                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	AcknowledgementId string                 `protobuf:"bytes,2,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
-func (x *AcknowledgeForkRequest) Reset() {
-	*x = AcknowledgeForkRequest{}
+func (x *AcknowledgeCommitRequest) Reset() {
+	*x = AcknowledgeCommitRequest{}
 	mi := &file_executor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcknowledgeForkRequest) String() string {
+func (x *AcknowledgeCommitRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcknowledgeForkRequest) ProtoMessage() {}
+func (*AcknowledgeCommitRequest) ProtoMessage() {}
 
-func (x *AcknowledgeForkRequest) ProtoReflect() protoreflect.Message {
+func (x *AcknowledgeCommitRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_executor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1255,45 +1254,45 @@ func (x *AcknowledgeForkRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcknowledgeForkRequest.ProtoReflect.Descriptor instead.
-func (*AcknowledgeForkRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcknowledgeCommitRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgeCommitRequest) Descriptor() ([]byte, []int) {
 	return file_executor_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *AcknowledgeForkRequest) GetDirectory() []byte {
+func (x *AcknowledgeCommitRequest) GetDirectory() []byte {
 	if x != nil {
 		return x.Directory
 	}
 	return nil
 }
 
-func (x *AcknowledgeForkRequest) GetFork() string {
+func (x *AcknowledgeCommitRequest) GetAcknowledgementId() string {
 	if x != nil {
-		return x.Fork
+		return x.AcknowledgementId
 	}
 	return ""
 }
 
-type AcknowledgeForkResponse struct {
+type AcknowledgeCommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *AcknowledgeForkResponse) Reset() {
-	*x = AcknowledgeForkResponse{}
+func (x *AcknowledgeCommitResponse) Reset() {
+	*x = AcknowledgeCommitResponse{}
 	mi := &file_executor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *AcknowledgeForkResponse) String() string {
+func (x *AcknowledgeCommitResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*AcknowledgeForkResponse) ProtoMessage() {}
+func (*AcknowledgeCommitResponse) ProtoMessage() {}
 
-func (x *AcknowledgeForkResponse) ProtoReflect() protoreflect.Message {
+func (x *AcknowledgeCommitResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_executor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1305,8 +1304,8 @@ func (x *AcknowledgeForkResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use AcknowledgeForkResponse.ProtoReflect.Descriptor instead.
-func (*AcknowledgeForkResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use AcknowledgeCommitResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgeCommitResponse) Descriptor() ([]byte, []int) {
 	return file_executor_proto_rawDescGZIP(), []int{15}
 }
 
@@ -1630,6 +1629,10 @@ type UnmountRequest struct {
 	Discard   bool                   `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
 	// Refuse a mount whose TTL has not passed, as busy.
 	UnlessRenewed bool `protobuf:"varint,3,opt,name=unless_renewed,json=unlessRenewed,proto3" json:"unless_renewed,omitempty"`
+	// Refuse a mount whose applied commit no caller has acknowledged, as outcome_unknown.
+	UnlessUnreported bool `protobuf:"varint,4,opt,name=unless_unreported,json=unlessUnreported,proto3" json:"unless_unreported,omitempty"`
+	// If set, any other mount at the directory is not_found.
+	MountId       string `protobuf:"bytes,5,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1685,15 +1688,100 @@ func (x *UnmountRequest) GetUnlessRenewed() bool {
 	return false
 }
 
-type UnmountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+func (x *UnmountRequest) GetUnlessUnreported() bool {
+	if x != nil {
+		return x.UnlessUnreported
+	}
+	return false
+}
+
+func (x *UnmountRequest) GetMountId() string {
+	if x != nil {
+		return x.MountId
+	}
+	return ""
+}
+
+// A mount's last commit, whose answer no caller has acknowledged.
+type UnreportedCommit struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RequestKey string                 `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
+	Workspace  string                 `protobuf:"bytes,2,opt,name=workspace,proto3" json:"workspace,omitempty"`
+	// 0 if the commit was not applied. Once its mount has ended, it never will be.
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Replayed      bool   `protobuf:"varint,4,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *UnreportedCommit) Reset() {
+	*x = UnreportedCommit{}
+	mi := &file_executor_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreportedCommit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreportedCommit) ProtoMessage() {}
+
+func (x *UnreportedCommit) ProtoReflect() protoreflect.Message {
+	mi := &file_executor_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreportedCommit.ProtoReflect.Descriptor instead.
+func (*UnreportedCommit) Descriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *UnreportedCommit) GetRequestKey() string {
+	if x != nil {
+		return x.RequestKey
+	}
+	return ""
+}
+
+func (x *UnreportedCommit) GetWorkspace() string {
+	if x != nil {
+		return x.Workspace
+	}
+	return ""
+}
+
+func (x *UnreportedCommit) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *UnreportedCommit) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
+type UnmountResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	UnreportedCommit *UnreportedCommit      `protobuf:"bytes,1,opt,name=unreported_commit,json=unreportedCommit,proto3" json:"unreported_commit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *UnmountResponse) Reset() {
 	*x = UnmountResponse{}
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1793,7 @@ func (x *UnmountResponse) String() string {
 func (*UnmountResponse) ProtoMessage() {}
 
 func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[22]
+	mi := &file_executor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1806,14 @@ func (x *UnmountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmountResponse.ProtoReflect.Descriptor instead.
 func (*UnmountResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{22}
+	return file_executor_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UnmountResponse) GetUnreportedCommit() *UnreportedCommit {
+	if x != nil {
+		return x.UnreportedCommit
+	}
+	return nil
 }
 
 type CancelMountRequest struct {
@@ -1732,7 +1827,7 @@ type CancelMountRequest struct {
 
 func (x *CancelMountRequest) Reset() {
 	*x = CancelMountRequest{}
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1839,7 @@ func (x *CancelMountRequest) String() string {
 func (*CancelMountRequest) ProtoMessage() {}
 
 func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[23]
+	mi := &file_executor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1852,7 @@ func (x *CancelMountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMountRequest.ProtoReflect.Descriptor instead.
 func (*CancelMountRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{23}
+	return file_executor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelMountRequest) GetDirectory() []byte {
@@ -1785,7 +1880,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1892,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[24]
+	mi := &file_executor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1905,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{24}
+	return file_executor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RenewRequest) GetDirectory() []byte {
@@ -1838,7 +1933,7 @@ type CheckpointRequest struct {
 
 func (x *CheckpointRequest) Reset() {
 	*x = CheckpointRequest{}
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1945,7 @@ func (x *CheckpointRequest) String() string {
 func (*CheckpointRequest) ProtoMessage() {}
 
 func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[25]
+	mi := &file_executor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1958,7 @@ func (x *CheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{25}
+	return file_executor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckpointRequest) GetDirectory() []byte {
@@ -1891,7 +1986,7 @@ type CheckpointResponse struct {
 
 func (x *CheckpointResponse) Reset() {
 	*x = CheckpointResponse{}
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1998,7 @@ func (x *CheckpointResponse) String() string {
 func (*CheckpointResponse) ProtoMessage() {}
 
 func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[26]
+	mi := &file_executor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2011,7 @@ func (x *CheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{26}
+	return file_executor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckpointResponse) GetCheckpoint() *CheckpointInfo {
@@ -1943,7 +2038,7 @@ type CheckpointMountsRequest struct {
 
 func (x *CheckpointMountsRequest) Reset() {
 	*x = CheckpointMountsRequest{}
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2050,7 @@ func (x *CheckpointMountsRequest) String() string {
 func (*CheckpointMountsRequest) ProtoMessage() {}
 
 func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[27]
+	mi := &file_executor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2063,7 @@ func (x *CheckpointMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointMountsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{27}
+	return file_executor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckpointMountsRequest) GetTtlNs() int64 {
@@ -1991,7 +2086,7 @@ type MountCheckpoint struct {
 
 func (x *MountCheckpoint) Reset() {
 	*x = MountCheckpoint{}
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2098,7 @@ func (x *MountCheckpoint) String() string {
 func (*MountCheckpoint) ProtoMessage() {}
 
 func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[28]
+	mi := &file_executor_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2111,7 @@ func (x *MountCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MountCheckpoint.ProtoReflect.Descriptor instead.
 func (*MountCheckpoint) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{28}
+	return file_executor_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MountCheckpoint) GetDirectory() []byte {
@@ -2056,7 +2151,7 @@ type CheckpointMountsResponse struct {
 
 func (x *CheckpointMountsResponse) Reset() {
 	*x = CheckpointMountsResponse{}
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2163,7 @@ func (x *CheckpointMountsResponse) String() string {
 func (*CheckpointMountsResponse) ProtoMessage() {}
 
 func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[29]
+	mi := &file_executor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2176,7 @@ func (x *CheckpointMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointMountsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{29}
+	return file_executor_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckpointMountsResponse) GetMounts() []*MountCheckpoint {
@@ -2101,7 +2196,7 @@ type DeleteCheckpointRequest struct {
 
 func (x *DeleteCheckpointRequest) Reset() {
 	*x = DeleteCheckpointRequest{}
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2208,7 @@ func (x *DeleteCheckpointRequest) String() string {
 func (*DeleteCheckpointRequest) ProtoMessage() {}
 
 func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[30]
+	mi := &file_executor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2221,7 @@ func (x *DeleteCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{30}
+	return file_executor_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeleteCheckpointRequest) GetCheckpoint() string {
@@ -2144,7 +2239,7 @@ type ListMountsRequest struct {
 
 func (x *ListMountsRequest) Reset() {
 	*x = ListMountsRequest{}
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2251,7 @@ func (x *ListMountsRequest) String() string {
 func (*ListMountsRequest) ProtoMessage() {}
 
 func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[31]
+	mi := &file_executor_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2264,7 @@ func (x *ListMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListMountsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{31}
+	return file_executor_proto_rawDescGZIP(), []int{32}
 }
 
 type ListMountsResponse struct {
@@ -2181,7 +2276,7 @@ type ListMountsResponse struct {
 
 func (x *ListMountsResponse) Reset() {
 	*x = ListMountsResponse{}
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2288,7 @@ func (x *ListMountsResponse) String() string {
 func (*ListMountsResponse) ProtoMessage() {}
 
 func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[32]
+	mi := &file_executor_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2301,7 @@ func (x *ListMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListMountsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{32}
+	return file_executor_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListMountsResponse) GetMounts() []*MountInfo {
@@ -2224,7 +2319,7 @@ type ListProtectedPathsRequest struct {
 
 func (x *ListProtectedPathsRequest) Reset() {
 	*x = ListProtectedPathsRequest{}
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2331,7 @@ func (x *ListProtectedPathsRequest) String() string {
 func (*ListProtectedPathsRequest) ProtoMessage() {}
 
 func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[33]
+	mi := &file_executor_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2344,7 @@ func (x *ListProtectedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProtectedPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListProtectedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{33}
+	return file_executor_proto_rawDescGZIP(), []int{34}
 }
 
 type ListProtectedPathsResponse struct {
@@ -2263,7 +2358,7 @@ type ListProtectedPathsResponse struct {
 
 func (x *ListProtectedPathsResponse) Reset() {
 	*x = ListProtectedPathsResponse{}
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2370,7 @@ func (x *ListProtectedPathsResponse) String() string {
 func (*ListProtectedPathsResponse) ProtoMessage() {}
 
 func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[34]
+	mi := &file_executor_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2383,7 @@ func (x *ListProtectedPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProtectedPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListProtectedPathsResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{34}
+	return file_executor_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListProtectedPathsResponse) GetDirectories() [][]byte {
@@ -2314,7 +2409,7 @@ type SetDrainingRequest struct {
 
 func (x *SetDrainingRequest) Reset() {
 	*x = SetDrainingRequest{}
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2421,7 @@ func (x *SetDrainingRequest) String() string {
 func (*SetDrainingRequest) ProtoMessage() {}
 
 func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[35]
+	mi := &file_executor_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2434,7 @@ func (x *SetDrainingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingRequest.ProtoReflect.Descriptor instead.
 func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{35}
+	return file_executor_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetDrainingRequest) GetDraining() bool {
@@ -2359,7 +2454,7 @@ type SetDrainingResponse struct {
 
 func (x *SetDrainingResponse) Reset() {
 	*x = SetDrainingResponse{}
-	mi := &file_executor_proto_msgTypes[36]
+	mi := &file_executor_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2466,7 @@ func (x *SetDrainingResponse) String() string {
 func (*SetDrainingResponse) ProtoMessage() {}
 
 func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[36]
+	mi := &file_executor_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2479,7 @@ func (x *SetDrainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDrainingResponse.ProtoReflect.Descriptor instead.
 func (*SetDrainingResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{36}
+	return file_executor_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetDrainingResponse) GetMountCount() uint32 {
@@ -2404,7 +2499,7 @@ type HoldReservationRequest struct {
 
 func (x *HoldReservationRequest) Reset() {
 	*x = HoldReservationRequest{}
-	mi := &file_executor_proto_msgTypes[37]
+	mi := &file_executor_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2511,7 @@ func (x *HoldReservationRequest) String() string {
 func (*HoldReservationRequest) ProtoMessage() {}
 
 func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[37]
+	mi := &file_executor_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2524,7 @@ func (x *HoldReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationRequest.ProtoReflect.Descriptor instead.
 func (*HoldReservationRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{37}
+	return file_executor_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HoldReservationRequest) GetWorkspace() string {
@@ -2455,7 +2550,7 @@ type HoldReservationResponse struct {
 
 func (x *HoldReservationResponse) Reset() {
 	*x = HoldReservationResponse{}
-	mi := &file_executor_proto_msgTypes[38]
+	mi := &file_executor_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2562,7 @@ func (x *HoldReservationResponse) String() string {
 func (*HoldReservationResponse) ProtoMessage() {}
 
 func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[38]
+	mi := &file_executor_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2575,7 @@ func (x *HoldReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldReservationResponse.ProtoReflect.Descriptor instead.
 func (*HoldReservationResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{38}
+	return file_executor_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HoldReservationResponse) GetReservationId() []byte {
@@ -2499,7 +2594,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_executor_proto_msgTypes[39]
+	mi := &file_executor_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2606,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[39]
+	mi := &file_executor_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2619,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{39}
+	return file_executor_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetProgressRequest) GetRequestId() string {
@@ -2545,7 +2640,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_executor_proto_msgTypes[40]
+	mi := &file_executor_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2652,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[40]
+	mi := &file_executor_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2665,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{40}
+	return file_executor_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Progress) GetPhase() string {
@@ -2605,7 +2700,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_executor_proto_msgTypes[41]
+	mi := &file_executor_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2712,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[41]
+	mi := &file_executor_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2725,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{41}
+	return file_executor_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiffRequest) GetWorkspace() string {
@@ -2663,7 +2758,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_executor_proto_msgTypes[42]
+	mi := &file_executor_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2770,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[42]
+	mi := &file_executor_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2783,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{42}
+	return file_executor_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DiffResponse) GetChanges() []*PathChange {
@@ -2712,7 +2807,7 @@ type ForkRequest struct {
 
 func (x *ForkRequest) Reset() {
 	*x = ForkRequest{}
-	mi := &file_executor_proto_msgTypes[43]
+	mi := &file_executor_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2819,7 @@ func (x *ForkRequest) String() string {
 func (*ForkRequest) ProtoMessage() {}
 
 func (x *ForkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[43]
+	mi := &file_executor_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2832,7 @@ func (x *ForkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkRequest.ProtoReflect.Descriptor instead.
 func (*ForkRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{43}
+	return file_executor_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ForkRequest) GetTtlNs() int64 {
@@ -2786,7 +2881,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_executor_proto_msgTypes[44]
+	mi := &file_executor_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +2893,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[44]
+	mi := &file_executor_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +2906,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{44}
+	return file_executor_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RestoreRequest) GetWorkspace() string {
@@ -2847,7 +2942,7 @@ type TagRequest struct {
 
 func (x *TagRequest) Reset() {
 	*x = TagRequest{}
-	mi := &file_executor_proto_msgTypes[45]
+	mi := &file_executor_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2954,7 @@ func (x *TagRequest) String() string {
 func (*TagRequest) ProtoMessage() {}
 
 func (x *TagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[45]
+	mi := &file_executor_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2967,7 @@ func (x *TagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagRequest.ProtoReflect.Descriptor instead.
 func (*TagRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{45}
+	return file_executor_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TagRequest) GetWorkspace() string {
@@ -2916,7 +3011,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_executor_proto_msgTypes[46]
+	mi := &file_executor_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3023,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[46]
+	mi := &file_executor_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3036,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{46}
+	return file_executor_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ConfigureRequest) GetWorkspace() string {
@@ -2977,7 +3072,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3084,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[47]
+	mi := &file_executor_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3097,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{47}
+	return file_executor_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ExportRequest) GetWorkspace() string {
@@ -3036,7 +3131,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3143,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[48]
+	mi := &file_executor_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3156,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{48}
+	return file_executor_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -3083,7 +3178,7 @@ type ExecutorLocation struct {
 
 func (x *ExecutorLocation) Reset() {
 	*x = ExecutorLocation{}
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3190,7 @@ func (x *ExecutorLocation) String() string {
 func (*ExecutorLocation) ProtoMessage() {}
 
 func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[49]
+	mi := &file_executor_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3203,7 @@ func (x *ExecutorLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutorLocation.ProtoReflect.Descriptor instead.
 func (*ExecutorLocation) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{49}
+	return file_executor_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ExecutorLocation) GetName() string {
@@ -3148,7 +3243,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3255,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[50]
+	mi := &file_executor_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3268,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{50}
+	return file_executor_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LocateResponse) GetExecutors() []*ExecutorLocation {
@@ -3191,7 +3286,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3298,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_executor_proto_msgTypes[51]
+	mi := &file_executor_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3311,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_executor_proto_rawDescGZIP(), []int{51}
+	return file_executor_proto_rawDescGZIP(), []int{52}
 }
 
 var File_executor_proto protoreflect.FileDescriptor
@@ -3326,7 +3421,7 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xc7\x03\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xcd\x03\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3340,8 +3435,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\t \x01(\fR\rreservationId\x12\x16\n" +
 	"\x06author\x18\n" +
 	" \x01(\tR\x06author\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\x12'\n" +
-	"\x0fcan_acknowledge\x18\x14 \x01(\bR\x0ecanAcknowledge\x12\x14\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\x12-\n" +
+	"\x12acknowledgement_id\x18\x15 \x01(\tR\x11acknowledgementId\x12\x14\n" +
 	"\x05paths\x18\x1e \x03(\fR\x05paths\"\x85\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
@@ -3356,11 +3451,11 @@ const file_executor_proto_rawDesc = "" +
 	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x1a:\n" +
 	"\fTimingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"J\n" +
-	"\x16AcknowledgeForkRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\tR\x04fork\"\x19\n" +
-	"\x17AcknowledgeForkResponse\"m\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"g\n" +
+	"\x18AcknowledgeCommitRequest\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12-\n" +
+	"\x12acknowledgement_id\x18\x02 \x01(\tR\x11acknowledgementId\"\x1b\n" +
+	"\x19AcknowledgeCommitResponse\"m\n" +
 	"\x13LookupCommitRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1f\n" +
 	"\vrequest_key\x18\x02 \x01(\tR\n" +
@@ -3386,12 +3481,23 @@ const file_executor_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x120\n" +
-	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"o\n" +
+	"\askipped\x18\x02 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"\xb7\x01\n" +
 	"\x0eUnmountRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12%\n" +
-	"\x0eunless_renewed\x18\x03 \x01(\bR\runlessRenewed\"\x11\n" +
-	"\x0fUnmountResponse\"Q\n" +
+	"\x0eunless_renewed\x18\x03 \x01(\bR\runlessRenewed\x12+\n" +
+	"\x11unless_unreported\x18\x04 \x01(\bR\x10unlessUnreported\x12\x19\n" +
+	"\bmount_id\x18\x05 \x01(\tR\amountId\"\x8d\x01\n" +
+	"\x10UnreportedCommit\x12\x1f\n" +
+	"\vrequest_key\x18\x01 \x01(\tR\n" +
+	"requestKey\x12\x1c\n" +
+	"\tworkspace\x18\x02 \x01(\tR\tworkspace\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\breplayed\x18\x04 \x01(\bR\breplayed\"[\n" +
+	"\x0fUnmountResponse\x12H\n" +
+	"\x11unreported_commit\x18\x01 \x01(\v2\x1b.snapws.v1.UnreportedCommitR\x10unreportedCommit\"Q\n" +
 	"\x12CancelMountRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -3509,15 +3615,15 @@ const file_executor_proto_rawDesc = "" +
 	"\tMergeMode\x12\x13\n" +
 	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
 	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x022\xd5\x1a\n" +
+	"\x10MERGE_MODE_UNION\x10\x022\xdb\x1a\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x12R\n" +
 	"\rCompareSource\x12\x1f.snapws.v1.CompareSourceRequest\x1a .snapws.v1.CompareSourceResponse\x126\n" +
 	"\x05Mount\x12\x17.snapws.v1.MountRequest\x1a\x14.snapws.v1.MountInfo\x12F\n" +
 	"\tGetStatus\x12\x1b.snapws.v1.GetStatusRequest\x1a\x1c.snapws.v1.GetStatusResponse\x12=\n" +
 	"\x06Commit\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12B\n" +
-	"\vCommitPaths\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12X\n" +
-	"\x0fAcknowledgeFork\x12!.snapws.v1.AcknowledgeForkRequest\x1a\".snapws.v1.AcknowledgeForkResponse\x12O\n" +
+	"\vCommitPaths\x12\x18.snapws.v1.CommitRequest\x1a\x19.snapws.v1.CommitResponse\x12^\n" +
+	"\x11AcknowledgeCommit\x12#.snapws.v1.AcknowledgeCommitRequest\x1a$.snapws.v1.AcknowledgeCommitResponse\x12O\n" +
 	"\fLookupCommit\x12\x1e.snapws.v1.LookupCommitRequest\x1a\x1f.snapws.v1.LookupCommitResponse\x12=\n" +
 	"\x06Rebase\x12\x18.snapws.v1.RebaseRequest\x1a\x19.snapws.v1.RebaseResponse\x12@\n" +
 	"\aUnmount\x12\x19.snapws.v1.UnmountRequest\x1a\x1a.snapws.v1.UnmountResponse\x12H\n" +
@@ -3574,7 +3680,7 @@ func file_executor_proto_rawDescGZIP() []byte {
 }
 
 var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_executor_proto_goTypes = []any{
 	(MergeMode)(0),                     // 0: snapws.v1.MergeMode
 	(*WorkspaceRequest)(nil),           // 1: snapws.v1.WorkspaceRequest
@@ -3591,205 +3697,207 @@ var file_executor_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),          // 12: snapws.v1.GetStatusResponse
 	(*CommitRequest)(nil),              // 13: snapws.v1.CommitRequest
 	(*CommitResponse)(nil),             // 14: snapws.v1.CommitResponse
-	(*AcknowledgeForkRequest)(nil),     // 15: snapws.v1.AcknowledgeForkRequest
-	(*AcknowledgeForkResponse)(nil),    // 16: snapws.v1.AcknowledgeForkResponse
+	(*AcknowledgeCommitRequest)(nil),   // 15: snapws.v1.AcknowledgeCommitRequest
+	(*AcknowledgeCommitResponse)(nil),  // 16: snapws.v1.AcknowledgeCommitResponse
 	(*LookupCommitRequest)(nil),        // 17: snapws.v1.LookupCommitRequest
 	(*LookupCommitResponse)(nil),       // 18: snapws.v1.LookupCommitResponse
 	(*UndeleteRequest)(nil),            // 19: snapws.v1.UndeleteRequest
 	(*RebaseRequest)(nil),              // 20: snapws.v1.RebaseRequest
 	(*RebaseResponse)(nil),             // 21: snapws.v1.RebaseResponse
 	(*UnmountRequest)(nil),             // 22: snapws.v1.UnmountRequest
-	(*UnmountResponse)(nil),            // 23: snapws.v1.UnmountResponse
-	(*CancelMountRequest)(nil),         // 24: snapws.v1.CancelMountRequest
-	(*RenewRequest)(nil),               // 25: snapws.v1.RenewRequest
-	(*CheckpointRequest)(nil),          // 26: snapws.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),         // 27: snapws.v1.CheckpointResponse
-	(*CheckpointMountsRequest)(nil),    // 28: snapws.v1.CheckpointMountsRequest
-	(*MountCheckpoint)(nil),            // 29: snapws.v1.MountCheckpoint
-	(*CheckpointMountsResponse)(nil),   // 30: snapws.v1.CheckpointMountsResponse
-	(*DeleteCheckpointRequest)(nil),    // 31: snapws.v1.DeleteCheckpointRequest
-	(*ListMountsRequest)(nil),          // 32: snapws.v1.ListMountsRequest
-	(*ListMountsResponse)(nil),         // 33: snapws.v1.ListMountsResponse
-	(*ListProtectedPathsRequest)(nil),  // 34: snapws.v1.ListProtectedPathsRequest
-	(*ListProtectedPathsResponse)(nil), // 35: snapws.v1.ListProtectedPathsResponse
-	(*SetDrainingRequest)(nil),         // 36: snapws.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),        // 37: snapws.v1.SetDrainingResponse
-	(*HoldReservationRequest)(nil),     // 38: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil),    // 39: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),         // 40: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                   // 41: snapws.v1.Progress
-	(*DiffRequest)(nil),                // 42: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),               // 43: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),                // 44: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),             // 45: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),                 // 46: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),           // 47: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),              // 48: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),             // 49: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),           // 50: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),             // 51: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil),    // 52: snapws.v1.GetClusterStatusRequest
-	nil,                                // 53: snapws.v1.MountRequest.LabelsEntry
-	nil,                                // 54: snapws.v1.MountInfo.LabelsEntry
-	nil,                                // 55: snapws.v1.MountInfo.TimingsEntry
-	nil,                                // 56: snapws.v1.CommitResponse.TimingsEntry
-	nil,                                // 57: snapws.v1.MountCheckpoint.LabelsEntry
-	(*PathChange)(nil),                 // 58: snapws.v1.PathChange
-	(*CheckpointInfo)(nil),             // 59: snapws.v1.CheckpointInfo
-	(*Error)(nil),                      // 60: snapws.v1.Error
-	(*PathRules)(nil),                  // 61: snapws.v1.PathRules
-	(*ListCheckpointsRequest)(nil),     // 62: snapws.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),      // 63: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),             // 64: snapws.v1.ReadLogRequest
-	(*WatchRequest)(nil),               // 65: snapws.v1.WatchRequest
-	(*ListFilesRequest)(nil),           // 66: snapws.v1.ListFilesRequest
-	(*ReadFileRequest)(nil),            // 67: snapws.v1.ReadFileRequest
-	(*UploadRequest)(nil),              // 68: snapws.v1.UploadRequest
-	(*PurgeRequest)(nil),               // 69: snapws.v1.PurgeRequest
-	(*ListUsageRequest)(nil),           // 70: snapws.v1.ListUsageRequest
-	(*UpdateRulesRequest)(nil),         // 71: snapws.v1.UpdateRulesRequest
-	(*CollectRequest)(nil),             // 72: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 73: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 74: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 75: snapws.v1.ListContendedPathsRequest
-	(*ListCheckpointsResponse)(nil),    // 76: snapws.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),     // 77: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 78: snapws.v1.ReadLogResponse
-	(*GenerationChanges)(nil),          // 79: snapws.v1.GenerationChanges
-	(*ReadPatchResponse)(nil),          // 80: snapws.v1.ReadPatchResponse
-	(*ListFilesResponse)(nil),          // 81: snapws.v1.ListFilesResponse
-	(*ReadFileResponse)(nil),           // 82: snapws.v1.ReadFileResponse
-	(*WorkspaceInfo)(nil),              // 83: snapws.v1.WorkspaceInfo
-	(*PurgeResponse)(nil),              // 84: snapws.v1.PurgeResponse
-	(*ListUsageResponse)(nil),          // 85: snapws.v1.ListUsageResponse
-	(*CollectResponse)(nil),            // 86: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 87: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 88: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 89: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 90: snapws.v1.ListContendedPathsResponse
+	(*UnreportedCommit)(nil),           // 23: snapws.v1.UnreportedCommit
+	(*UnmountResponse)(nil),            // 24: snapws.v1.UnmountResponse
+	(*CancelMountRequest)(nil),         // 25: snapws.v1.CancelMountRequest
+	(*RenewRequest)(nil),               // 26: snapws.v1.RenewRequest
+	(*CheckpointRequest)(nil),          // 27: snapws.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),         // 28: snapws.v1.CheckpointResponse
+	(*CheckpointMountsRequest)(nil),    // 29: snapws.v1.CheckpointMountsRequest
+	(*MountCheckpoint)(nil),            // 30: snapws.v1.MountCheckpoint
+	(*CheckpointMountsResponse)(nil),   // 31: snapws.v1.CheckpointMountsResponse
+	(*DeleteCheckpointRequest)(nil),    // 32: snapws.v1.DeleteCheckpointRequest
+	(*ListMountsRequest)(nil),          // 33: snapws.v1.ListMountsRequest
+	(*ListMountsResponse)(nil),         // 34: snapws.v1.ListMountsResponse
+	(*ListProtectedPathsRequest)(nil),  // 35: snapws.v1.ListProtectedPathsRequest
+	(*ListProtectedPathsResponse)(nil), // 36: snapws.v1.ListProtectedPathsResponse
+	(*SetDrainingRequest)(nil),         // 37: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),        // 38: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),     // 39: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil),    // 40: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),         // 41: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 42: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 43: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 44: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 45: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 46: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 47: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 48: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 49: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 50: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 51: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 52: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 53: snapws.v1.GetClusterStatusRequest
+	nil,                                // 54: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 55: snapws.v1.MountInfo.LabelsEntry
+	nil,                                // 56: snapws.v1.MountInfo.TimingsEntry
+	nil,                                // 57: snapws.v1.CommitResponse.TimingsEntry
+	nil,                                // 58: snapws.v1.MountCheckpoint.LabelsEntry
+	(*PathChange)(nil),                 // 59: snapws.v1.PathChange
+	(*CheckpointInfo)(nil),             // 60: snapws.v1.CheckpointInfo
+	(*Error)(nil),                      // 61: snapws.v1.Error
+	(*PathRules)(nil),                  // 62: snapws.v1.PathRules
+	(*ListCheckpointsRequest)(nil),     // 63: snapws.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 64: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 65: snapws.v1.ReadLogRequest
+	(*WatchRequest)(nil),               // 66: snapws.v1.WatchRequest
+	(*ListFilesRequest)(nil),           // 67: snapws.v1.ListFilesRequest
+	(*ReadFileRequest)(nil),            // 68: snapws.v1.ReadFileRequest
+	(*UploadRequest)(nil),              // 69: snapws.v1.UploadRequest
+	(*PurgeRequest)(nil),               // 70: snapws.v1.PurgeRequest
+	(*ListUsageRequest)(nil),           // 71: snapws.v1.ListUsageRequest
+	(*UpdateRulesRequest)(nil),         // 72: snapws.v1.UpdateRulesRequest
+	(*CollectRequest)(nil),             // 73: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 74: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 75: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 76: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 77: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 78: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 79: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 80: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 81: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 82: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 83: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 84: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 85: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 86: snapws.v1.ListUsageResponse
+	(*CollectResponse)(nil),            // 87: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 88: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 89: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 90: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 91: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
 	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
 	8,  // 1: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	53, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
-	54, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	55, // 4: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
-	58, // 5: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	54, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	55, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	56, // 4: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	59, // 5: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
 	3,  // 6: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
 	0,  // 7: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
 	3,  // 8: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	56, // 9: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	57, // 9: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
 	0,  // 10: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
 	3,  // 11: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
-	59, // 12: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	3,  // 13: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
-	57, // 14: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
-	59, // 15: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	60, // 16: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
-	29, // 17: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
-	10, // 18: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	58, // 19: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	61, // 20: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	50, // 21: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
-	4,  // 22: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
-	6,  // 23: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
-	9,  // 24: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
-	11, // 25: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
-	13, // 26: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
-	13, // 27: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
-	15, // 28: snapws.v1.ExecutorService.AcknowledgeFork:input_type -> snapws.v1.AcknowledgeForkRequest
-	17, // 29: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
-	20, // 30: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
-	22, // 31: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
-	24, // 32: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
-	25, // 33: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
-	26, // 34: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
-	28, // 35: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
-	62, // 36: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	31, // 37: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
-	32, // 38: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	34, // 39: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
-	36, // 40: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
-	38, // 41: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	40, // 42: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	63, // 43: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	64, // 44: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	42, // 45: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	65, // 46: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
-	42, // 47: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
-	66, // 48: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
-	67, // 49: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
-	68, // 50: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
-	68, // 51: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
-	44, // 52: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	45, // 53: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	46, // 54: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	1,  // 55: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	19, // 56: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
-	69, // 57: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
-	70, // 58: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	47, // 59: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	71, // 60: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
-	48, // 61: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	1,  // 62: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 63: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	72, // 64: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	73, // 65: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	52, // 66: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	74, // 67: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	75, // 68: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	5,  // 69: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	7,  // 70: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	10, // 71: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	12, // 72: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	14, // 73: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	14, // 74: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	16, // 75: snapws.v1.ExecutorService.AcknowledgeFork:output_type -> snapws.v1.AcknowledgeForkResponse
-	18, // 76: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	21, // 77: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	23, // 78: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	23, // 79: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	10, // 80: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	27, // 81: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	30, // 82: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	76, // 83: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	59, // 84: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	33, // 85: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	35, // 86: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	37, // 87: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	39, // 88: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	41, // 89: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	77, // 90: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	78, // 91: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	43, // 92: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	79, // 93: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	80, // 94: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	81, // 95: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	82, // 96: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	14, // 97: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	5,  // 98: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	5,  // 99: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 100: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 101: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	83, // 102: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	83, // 103: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	84, // 104: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	85, // 105: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	61, // 106: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	61, // 107: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
-	49, // 108: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 109: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	51, // 110: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	86, // 111: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	87, // 112: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	88, // 113: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	89, // 114: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	90, // 115: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	69, // [69:116] is the sub-list for method output_type
-	22, // [22:69] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 12: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
+	60, // 13: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	3,  // 14: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
+	58, // 15: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	60, // 16: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	61, // 17: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	30, // 18: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
+	10, // 19: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
+	59, // 20: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	62, // 21: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	51, // 22: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	4,  // 23: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
+	6,  // 24: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
+	9,  // 25: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
+	11, // 26: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
+	13, // 27: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
+	13, // 28: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
+	15, // 29: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	17, // 30: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
+	20, // 31: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
+	22, // 32: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
+	25, // 33: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
+	26, // 34: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
+	27, // 35: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
+	29, // 36: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
+	63, // 37: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	32, // 38: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
+	33, // 39: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
+	35, // 40: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
+	37, // 41: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	39, // 42: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	41, // 43: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	64, // 44: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	65, // 45: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	43, // 46: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	66, // 47: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	43, // 48: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	67, // 49: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	68, // 50: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	69, // 51: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	69, // 52: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	45, // 53: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	46, // 54: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	47, // 55: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	1,  // 56: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	19, // 57: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	70, // 58: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	71, // 59: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	48, // 60: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	72, // 61: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	49, // 62: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	1,  // 63: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	1,  // 64: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	73, // 65: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	74, // 66: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	53, // 67: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	75, // 68: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	76, // 69: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	5,  // 70: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	7,  // 71: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	10, // 72: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	12, // 73: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	14, // 74: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	14, // 75: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	16, // 76: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	18, // 77: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	21, // 78: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	24, // 79: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	24, // 80: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	10, // 81: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	28, // 82: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	31, // 83: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	77, // 84: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	60, // 85: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	34, // 86: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	36, // 87: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	38, // 88: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	40, // 89: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	42, // 90: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	78, // 91: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	79, // 92: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	44, // 93: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	80, // 94: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	81, // 95: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	82, // 96: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	83, // 97: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	14, // 98: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	5,  // 99: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	5,  // 100: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	2,  // 101: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	2,  // 102: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	84, // 103: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	84, // 104: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	85, // 105: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	86, // 106: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	62, // 107: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	62, // 108: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	50, // 109: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	2,  // 110: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	52, // 111: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	87, // 112: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	88, // 113: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	89, // 114: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	90, // 115: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	91, // 116: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	70, // [70:117] is the sub-list for method output_type
+	23, // [23:70] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_executor_proto_init() }
@@ -3806,15 +3914,15 @@ func file_executor_proto_init() {
 	file_storage_proto_init()
 	file_usage_proto_init()
 	file_watch_proto_init()
-	file_executor_proto_msgTypes[24].OneofWrappers = []any{}
-	file_executor_proto_msgTypes[46].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[25].OneofWrappers = []any{}
+	file_executor_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -672,7 +672,8 @@ type CommitOutcome struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RequestKey string                 `protobuf:"bytes,1,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	Response   *CommitResponse        `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
-	Error      *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	// Only the previous release stored a refusal here.
+	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The workspace that the commit was to create, if any.
 	ToFork        string `protobuf:"bytes,4,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -737,6 +738,69 @@ func (x *CommitOutcome) GetToFork() string {
 	return ""
 }
 
+// A commit that is not applied, and whose caller has acknowledged no answer.
+type OpenRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request *CommitRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The generation that its preconditions refer to.
+	ShownGeneration uint64 `protobuf:"varint,2,opt,name=shown_generation,json=shownGeneration,proto3" json:"shown_generation,omitempty"`
+	// The refusal of its last attempt, if that was a conflict.
+	Conflict      *Error `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenRequest) Reset() {
+	*x = OpenRequest{}
+	mi := &file_mount_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenRequest) ProtoMessage() {}
+
+func (x *OpenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
+func (*OpenRequest) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OpenRequest) GetRequest() *CommitRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *OpenRequest) GetShownGeneration() uint64 {
+	if x != nil {
+		return x.ShownGeneration
+	}
+	return 0
+}
+
+func (x *OpenRequest) GetConflict() *Error {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
 type CommitState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The mount's last accepted commit, and its log index.
@@ -744,6 +808,9 @@ type CommitState struct {
 	LastIndex      uint64         `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Pending        *PendingCommit `protobuf:"bytes,3,opt,name=pending,proto3" json:"pending,omitempty"`
 	Unreported     *CommitOutcome `protobuf:"bytes,4,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	OpenRequest    *OpenRequest   `protobuf:"bytes,20,opt,name=open_request,json=openRequest,proto3" json:"open_request,omitempty"`
+	// Another mount's commit that had used the request key of this mount's uncommitted changes.
+	Superseding *CommitOutcome `protobuf:"bytes,21,opt,name=superseding,proto3" json:"superseding,omitempty"`
 	// Unset until the first live rebase.
 	Rebased *RebasedBase `protobuf:"bytes,40,opt,name=rebased,proto3" json:"rebased,omitempty"`
 	// The sequence number of the mount's last change set. A rebase keeps it.
@@ -756,7 +823,7 @@ type CommitState struct {
 
 func (x *CommitState) Reset() {
 	*x = CommitState{}
-	mi := &file_mount_proto_msgTypes[6]
+	mi := &file_mount_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +835,7 @@ func (x *CommitState) String() string {
 func (*CommitState) ProtoMessage() {}
 
 func (x *CommitState) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[6]
+	mi := &file_mount_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +848,7 @@ func (x *CommitState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitState.ProtoReflect.Descriptor instead.
 func (*CommitState) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{6}
+	return file_mount_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitState) GetLastGeneration() uint64 {
@@ -808,6 +875,20 @@ func (x *CommitState) GetPending() *PendingCommit {
 func (x *CommitState) GetUnreported() *CommitOutcome {
 	if x != nil {
 		return x.Unreported
+	}
+	return nil
+}
+
+func (x *CommitState) GetOpenRequest() *OpenRequest {
+	if x != nil {
+		return x.OpenRequest
+	}
+	return nil
+}
+
+func (x *CommitState) GetSuperseding() *CommitOutcome {
+	if x != nil {
+		return x.Superseding
 	}
 	return nil
 }
@@ -852,7 +933,7 @@ type RebasedBase struct {
 
 func (x *RebasedBase) Reset() {
 	*x = RebasedBase{}
-	mi := &file_mount_proto_msgTypes[7]
+	mi := &file_mount_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +945,7 @@ func (x *RebasedBase) String() string {
 func (*RebasedBase) ProtoMessage() {}
 
 func (x *RebasedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[7]
+	mi := &file_mount_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +958,7 @@ func (x *RebasedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebasedBase.ProtoReflect.Descriptor instead.
 func (*RebasedBase) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{7}
+	return file_mount_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RebasedBase) GetGeneration() uint64 {
@@ -1014,7 +1095,11 @@ const file_mount_proto_rawDesc = "" +
 	"requestKey\x125\n" +
 	"\bresponse\x18\x02 \x01(\v2\x19.snapws.v1.CommitResponseR\bresponse\x12&\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\x05error\x12\x17\n" +
-	"\ato_fork\x18\x04 \x01(\tR\x06toFork\"\xd8\x02\n" +
+	"\ato_fork\x18\x04 \x01(\tR\x06toFork\"\x9a\x01\n" +
+	"\vOpenRequest\x122\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
+	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
+	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\"\xcf\x03\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1022,7 +1107,9 @@ const file_mount_proto_rawDesc = "" +
 	"\apending\x18\x03 \x01(\v2\x18.snapws.v1.PendingCommitR\apending\x128\n" +
 	"\n" +
 	"unreported\x18\x04 \x01(\v2\x18.snapws.v1.CommitOutcomeR\n" +
-	"unreported\x120\n" +
+	"unreported\x129\n" +
+	"\fopen_request\x18\x14 \x01(\v2\x16.snapws.v1.OpenRequestR\vopenRequest\x12:\n" +
+	"\vsuperseding\x18\x15 \x01(\v2\x18.snapws.v1.CommitOutcomeR\vsuperseding\x120\n" +
 	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x12(\n" +
 	"\x10change_set_count\x18\x05 \x01(\x04R\x0echangeSetCount\x127\n" +
 	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\"\xbd\x01\n" +
@@ -1048,7 +1135,7 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
 	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
@@ -1056,45 +1143,51 @@ var file_mount_proto_goTypes = []any{
 	(*CheckpointDescription)(nil), // 3: snapws.v1.CheckpointDescription
 	(*DirectoryLocation)(nil),     // 4: snapws.v1.DirectoryLocation
 	(*CommitOutcome)(nil),         // 5: snapws.v1.CommitOutcome
-	(*CommitState)(nil),           // 6: snapws.v1.CommitState
-	(*RebasedBase)(nil),           // 7: snapws.v1.RebasedBase
-	nil,                           // 8: snapws.v1.LocalMount.LabelsEntry
-	(*WorkspaceInfo)(nil),         // 9: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),                 // 10: snapws.v1.Owner
-	(*MountRequest)(nil),          // 11: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 12: snapws.v1.Entry
-	(ChangeRole)(0),               // 13: snapws.v1.ChangeRole
-	(*Command)(nil),               // 14: snapws.v1.Command
-	(*CommitResponse)(nil),        // 15: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 16: snapws.v1.PathRules
-	(*Error)(nil),                 // 17: snapws.v1.Error
+	(*OpenRequest)(nil),           // 6: snapws.v1.OpenRequest
+	(*CommitState)(nil),           // 7: snapws.v1.CommitState
+	(*RebasedBase)(nil),           // 8: snapws.v1.RebasedBase
+	nil,                           // 9: snapws.v1.LocalMount.LabelsEntry
+	(*WorkspaceInfo)(nil),         // 10: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 11: snapws.v1.Owner
+	(*MountRequest)(nil),          // 12: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 13: snapws.v1.Entry
+	(ChangeRole)(0),               // 14: snapws.v1.ChangeRole
+	(*Command)(nil),               // 15: snapws.v1.Command
+	(*CommitResponse)(nil),        // 16: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 17: snapws.v1.PathRules
+	(*Error)(nil),                 // 18: snapws.v1.Error
+	(*CommitRequest)(nil),         // 19: snapws.v1.CommitRequest
 }
 var file_mount_proto_depIdxs = []int32{
-	9,  // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	10, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	10, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
-	8,  // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	11, // 4: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	12, // 5: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	13, // 6: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	14, // 7: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	10, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	11, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	11, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	9,  // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
+	12, // 4: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	13, // 5: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	14, // 6: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	15, // 7: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
 	1,  // 8: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	15, // 9: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	12, // 10: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	16, // 11: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
-	6,  // 12: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	16, // 9: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	13, // 10: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	17, // 11: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	7,  // 12: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
 	1,  // 13: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
 	4,  // 14: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	15, // 15: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	17, // 16: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	2,  // 17: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	5,  // 18: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	7,  // 19: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 15: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	18, // 16: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	19, // 17: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	18, // 18: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	2,  // 19: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	5,  // 20: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	6,  // 21: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	5,  // 22: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	8,  // 23: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1111,7 +1204,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,7 @@ func TestFullStorageDisksGiveNoSpaceAndRecover(t *testing.T) {
 		testcluster.WaitUntil(t, "a commit gives the code "+string(expected), func() bool {
 			require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "file"), []byte(rand.Text()), 0o644))
 			_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
-			require.True(t, err == nil || client.GetCode(err).IsRetryable(), "%v", err)
+			require.True(t, err == nil || client.GetCode(err).IsRetryable() || client.GetCode(err) == client.ErrOutcomeUnknown, "%v", err)
 			return client.GetCode(err) == expected
 		})
 	}

@@ -76,7 +76,7 @@ func (l *load) playRun(executor *testcluster.Node) (err error) {
 	path, expectedLines := l.cluster.NewPath(), l.listSavedLines()
 	defer func() { err = errors.Join(err, workload.RemoveMount(ctx, executor.Client, path)) }()
 	if _, err := executor.Client.Mount(ctx, loadWorkspace, path, client.MountOptions{}); err != nil {
-		if client.GetCode(err).IsRetryable() && ctx.Err() == nil {
+		if (client.GetCode(err).IsRetryable() || errors.Is(err, client.ErrOutcomeUnknown)) && ctx.Err() == nil {
 			return nil
 		}
 		return err
@@ -101,7 +101,7 @@ func (l *load) playRun(executor *testcluster.Node) (err error) {
 		_, err := executor.Client.Commit(ctx, path, client.CommitOptions{Merge: client.MergeUnion, RequestID: line})
 		if err == nil {
 			break
-		} else if !client.GetCode(err).IsRetryable() || ctx.Err() != nil {
+		} else if !client.GetCode(err).IsRetryable() && !errors.Is(err, client.ErrOutcomeUnknown) || ctx.Err() != nil {
 			return err
 		}
 		time.Sleep(50 * time.Millisecond)

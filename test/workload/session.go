@@ -39,7 +39,10 @@ func (d *Driver) runCall(ctx context.Context, operation *history.Operation, requ
 	return d.History.RunCall(operation, func() error { return request(ctx) })
 }
 
-func isRetryable(err error) bool { return err != nil && client.GetCode(err).IsRetryable() }
+// isRetryable also accepts an unknown outcome, after which these clients repeat the same request.
+func isRetryable(err error) bool {
+	return client.GetCode(err).IsRetryable() || errors.Is(err, client.ErrOutcomeUnknown)
+}
 
 func classifyError(err error) history.Outcome {
 	switch {

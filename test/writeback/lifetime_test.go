@@ -195,7 +195,7 @@ func testCanceledCalls(t *testing.T, cluster *testcluster.Cluster) {
 			_, err = w.getClient(0).Run(ctx, w.name, client.RunOptions{ScratchDirectory: scratchDirectory}, func(context.Context, client.Mount) error { return nil })
 		}
 		cancel()
-		require.True(t, err == nil || client.GetCode(err).IsRetryable(), "%v", err)
+		require.True(t, err == nil || client.GetCode(err).IsRetryable() || client.GetCode(err) == client.ErrOutcomeUnknown, "%v", err)
 	}
 	w.waitUntilUnmounted()
 

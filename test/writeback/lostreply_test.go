@@ -16,6 +16,11 @@ import (
 
 // newClientWithoutReplies returns a client whose calls the executor completes, and whose connection then breaks.
 func newClientWithoutReplies(t *testing.T, cluster *testcluster.Cluster) *client.Client {
+	return newProxiedClient(t, cluster, func(*http.Response) error { return http.ErrAbortHandler })
+}
+
+// newProxiedClient returns a client of the first executor, whose replies pass inspectReply. Its error breaks the connection.
+func newProxiedClient(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*http.Response) error) *client.Client {
 	path := cluster.NewPath()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", path)
 	require.NoError(t, err)
@@ -27,7 +32,7 @@ func newClientWithoutReplies(t *testing.T, cluster *testcluster.Cluster) *client
 		Rewrite: func(request *httputil.ProxyRequest) {
 			request.Out.URL.Scheme, request.Out.URL.Host = "http", "executor"
 		},
-		ModifyResponse: func(*http.Response) error { return http.ErrAbortHandler },
+		ModifyResponse: inspectReply,
 		ErrorHandler:   func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}}
 	go func() { _ = server.Serve(listener) }()

@@ -3,7 +3,6 @@ package writeback
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -21,51 +20,6 @@ import (
 
 // CaptureFunc captures the content of a mount. The caller closes the capture.
 type CaptureFunc func(context.Context) (*snapshot.Capture, error)
-
-// Commit saves the mount's changes as one generation. The caller has resolved the pending commit.
-func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, capture CaptureFunc) (*pb.CommitResponse, error) {
-	if response, err := l.reportFork(request); response != nil || err != nil {
-		return response, err
-	}
-	key := request.GetRequestKey()
-	earlier := l.state.GetUnreported()
-	if key != "" && key != earlier.GetRequestKey() {
-		earlier = nil
-	}
-	refusal := apierror.FromProto(earlier.GetError())
-	willMerge := (request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || l.hasMergeRules()) && apierror.HasCode(refusal, apierror.Conflict)
-	if refusal != nil && !willMerge && !l.hasGitConflict(refusal) || key != "" && earlier.GetResponse() != nil {
-		return l.reportOutcome(earlier, key)
-	}
-	if key != "" {
-		if response, err := l.store.GetResponse(l.mountID, key); err != nil {
-			return nil, err
-		} else if response != nil {
-			response.Replayed = true
-			return response, nil
-		}
-	}
-	response, err := l.commitCapture(ctx, request, capture)
-	switch {
-	case earlier.GetResponse() == nil:
-	case err != nil:
-		err = fmt.Errorf("the earlier commit was accepted as generation %d, but later changes are not saved: %w", earlier.GetResponse().GetGeneration(), err)
-	case !response.GetChanged():
-		return l.reportOutcome(earlier, key)
-	}
-	return response, err
-}
-
-// reportOutcome returns the result of a commit that its own caller never received, once. requestKey is that of the present call.
-func (l *CommitState) reportOutcome(outcome *pb.CommitOutcome, requestKey string) (*pb.CommitResponse, error) {
-	if outcome.GetResponse() != nil && requestKey != "" && requestKey == outcome.GetRequestKey() {
-		outcome.Response.Replayed = true
-	}
-	if err := l.update(mountstore.Update{State: l.newState()}, mountstore.Deferred); err != nil {
-		return nil, l.newUnknownError(err)
-	}
-	return outcome.GetResponse(), l.explainRefusal(apierror.FromProto(outcome.GetError()))
-}
 
 // commit is one call of Commit that has changes. It decides what to send, and package state decides whether that is accepted.
 //
@@ -102,7 +56,8 @@ type proposal struct {
 	read       snapshot.ChunkReader
 }
 
-func (l *CommitState) commitCapture(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
+// Commit saves the mount's changes as one generation. For a mount, only the ExecuteFunc of AnswerCommit calls it.
+func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
 	capture, err := captureMount(ctx)
 	if err != nil {
 		return nil, err
@@ -125,6 +80,9 @@ func (l *CommitState) commitCapture(ctx context.Context, request *pb.CommitReque
 		return nil, apierror.New(apierror.PermissionDenied,
 			"%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
 			l.record.GetDirectory(), c.changes[0].GetPath())
+	}
+	if err := c.checkNotSuperseded(); err != nil {
+		return nil, err
 	}
 	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, c.addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err

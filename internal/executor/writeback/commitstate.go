@@ -54,6 +54,8 @@ type CommitState struct {
 	// isTransient is set for a put, which has no mount to recover, and so stores nothing.
 	isTransient        bool
 	requestDescription string
+	// isRequestUnstored says that the stored state has no open request, and otherwise equals state.
+	isRequestUnstored bool
 	// isRebasingLive is set while a live rebase is planned.
 	isRebasingLive bool
 	// isMovedSource is the result of findRegenerableMoves for the commit or rebase that is being planned.
@@ -72,7 +74,7 @@ type CommitState struct {
 	unappliedEntries []manifest.Entry
 }
 
-// OpenCommitState returns the commit state of a new or stored mount. Only ResolvePending works before SetBase.
+// OpenCommitState returns the commit state of a new or stored mount. Nothing that captures the mount works before SetBase.
 func (w *Writer) OpenCommitState(stored *mountstore.Mount) (*CommitState, error) {
 	workspaceID, err := id.FromBytes[id.Workspace](stored.Record.GetWorkspace().GetId())
 	if err != nil {
@@ -86,6 +88,7 @@ func (w *Writer) OpenCommitState(stored *mountstore.Mount) (*CommitState, error)
 		Writer: w, mountID: stored.ID, workspaceID: workspaceID, record: stored.Record, rules: rules, state: stored.CommitState, saved: map[string]savedPath{},
 	}
 	l.indexConversions, l.requestDescription = map[string]indexConversion{}, commitDescription
+	l.migrateRequest()
 	l.forEachPendingID(w.session.Hold)
 	return l, l.addSaved(stored.SavedPaths)
 }
@@ -146,14 +149,15 @@ func (l *CommitState) update(update mountstore.Update, durability mountstore.Dur
 			l.session.Release(liveID)
 		}
 	})
-	l.state = update.State
+	l.state, l.isRequestUnstored = update.State, false
 	l.forEachPendingID(l.session.Hold)
 	return l.addSaved(update.SavedPaths)
 }
 
-// newState returns the current state without a pending or unreported commit.
+// newState returns the current state without a pending commit.
 func (l *CommitState) newState() *pb.CommitState {
 	return &pb.CommitState{
+		OpenRequest: l.state.GetOpenRequest(), Unreported: l.state.GetUnreported(), Superseding: l.state.GetSuperseding(),
 		LastGeneration: l.state.GetLastGeneration(), LastIndex: l.state.GetLastIndex(), Rebased: l.GetRebased(),
 		ChangeSetCount: l.state.GetChangeSetCount(), ForgottenChangeSetIds: l.state.GetForgottenChangeSetIds(),
 	}

@@ -48,9 +48,6 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 
 // CommitToFork saves the content of the mount as a new workspace. It needs no pin, so it works after the lease expired.
 func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitRequest, captureMount CaptureFunc) (*pb.CommitResponse, error) {
-	if response, err := l.reportFork(request); response != nil || err != nil {
-		return response, err
-	}
 	create := &pb.CreateWorkspace{Name: request.GetToFork(), Author: request.GetAuthor(), Message: request.GetMessage(), Rules: l.record.GetWorkspace().GetRules()}
 	command := newCreateCommand(create, request.GetRequestKey(), describeCommitToFork(l.record.GetWorkspace().GetName()))
 	if earlier, err := l.checkNewWorkspace(ctx, command); err != nil {
@@ -80,7 +77,7 @@ func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitReques
 	var response *pb.CommitResponse
 	read := l.explainCollected(capture.ReadChunk)
 	submit := func() (isPending bool, err error) {
-		response, err = l.submitFork(ctx, command, skipped, request.GetCanAcknowledge())
+		response, err = l.submitFork(ctx, command, skipped)
 		return l.HasPending(), err
 	}
 	if hasParent, err := l.publishDifference(ctx, create, tree, read, submit); hasParent {

@@ -291,10 +291,6 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 func (l *CommitState) FinishLiveRebase(journal *pb.UpdateJournal) error {
 	state := l.newState()
 	state.Rebased = journal.GetBase()
-	// A refusal concerned the earlier base.
-	if outcome := l.state.GetUnreported(); outcome.GetError() == nil || outcome.GetToFork() != "" {
-		state.Unreported = outcome
-	}
 	durability := mountstore.Deferred
 	if len(journal.GetSteps()) == 0 && (len(journal.GetSavedPaths()) > 0 || state.Rebased.GetGeneration() != uint64(l.GetShownGeneration())) {
 		durability = mountstore.Synced

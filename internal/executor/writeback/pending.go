@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -16,37 +17,61 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// This file implements I5. A mount's stored state has no commit, a pending one, or an unreported outcome:
-//
-//	none --send--> pending --finishPending--> none, or unreported --reportOutcome--> none
+// This file implements I5 for the attempts of the open request (request.go). An attempt is pending from send until finishPending.
 //
 // Invariants:
 //
-//   - A commit is synced as pending, with its exact command, before any copy of it is sent. A restart sends that command again.
+//   - A commit is synced as pending, with its exact command, before any copy of it is sent. Only the next commit sends that command again.
+//     Every other call withdraws it, so none applies work that its caller did not ask for.
 //   - Only two things end a pending commit: a result that storage recorded, or the knowledge that no copy ever left.
 //     Until then the mount cannot commit, rebase or unmount, so it has at most one.
 //   - Its paths count as saved only once storage has accepted this command. Another mount's result under the same key saves none.
 //   - Applying a result is idempotent, and the session holds the request ID until that is synced. So a crash before then repeats the same result.
-//   - An outcome that its caller may have missed is kept for the next commit, unless a new attempt can simply replace it.
 
 // pendingPageLength bounds the saved paths of a pending commit that are in memory at once.
 const pendingPageLength = 2048
 
+const (
+	// maxCommandBytes is storage's limit. It refuses a larger command before the log, so that one never gets a recorded result.
+	maxCommandBytes = 32 << 20
+	// commandMarginBytes covers what the request and the leader add to a command.
+	commandMarginBytes = 64 << 10
+)
+
 // HasPending reports whether a commit's outcome is unknown.
 func (l *CommitState) HasPending() bool { return l.state.GetPending() != nil }
 
-// ResolvePending sends the pending commit again, if there is one. The next Commit reports its result.
-// It fails with OutcomeUnknown until storage returns a recorded result.
-func (l *CommitState) ResolvePending(ctx context.Context) error {
+// ResolvePending sends the pending commit again, if there is one. It fails with OutcomeUnknown until storage returns a recorded result.
+func (l *CommitState) ResolvePending(ctx context.Context) error { return l.endPending(ctx, false) }
+
+// WithdrawPending is ResolvePending, but never applies the commit: storage returns its recorded result, or records a refusal.
+// The request stays open after that refusal, so the next commit executes it.
+func (l *CommitState) WithdrawPending(ctx context.Context) error { return l.endPending(ctx, true) }
+
+func (l *CommitState) endPending(ctx context.Context, isWithdrawal bool) error {
 	if !l.HasPending() {
 		return nil
 	}
-	result, err := l.proposePending(ctx)
+	var result *pb.Result
+	err := checkCommandSize(l.state.GetPending().GetCommand(), maxCommandBytes) // The previous release could store a larger one.
+	if err != nil {
+		result = &pb.Result{Error: apierror.ToProto(err)}
+	} else if result, err = l.proposePending(ctx, isWithdrawal); result == nil && !isWithdrawal && apierror.HasCode(err, apierror.NoSpace) {
+		result, err = l.proposePending(ctx, true)
+	}
 	if result == nil {
 		return l.newUnknownError(err)
 	}
-	_, err = l.finishPending(result, false)
+	_, err = l.finishPending(result)
 	return err
+}
+
+func checkCommandSize(command *pb.Command, limit int) error {
+	if size := proto.Size(command); size > limit {
+		return apierror.New(apierror.LimitExceeded, "the commit has %d preconditions and %d bytes without its staged changes, and the limit is %d bytes",
+			len(command.GetCommit().GetPreconditions()), size, limit)
+	}
+	return nil
 }
 
 // addPendingPaths adds savedPaths to a commit that is not pending yet, and returns the size of the pages that it stored.
@@ -66,7 +91,7 @@ func (l *CommitState) addPendingPaths(pending *pb.PendingCommit, savedPaths iter
 
 // send persists and proposes a new commit, whose pages have pageBytes. It returns the response or the refusal.
 func (l *CommitState) send(ctx context.Context, pending *pb.PendingCommit, pageBytes int, buildSavedTree func() manifest.Tree) (*pb.CommitResponse, error) {
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), checkCommandSize(pending.GetCommand(), maxCommandBytes-commandMarginBytes)); err != nil {
 		return nil, err
 	}
 	if err := l.store.CheckSpace(pageBytes + proto.Size(pending)); err != nil {
@@ -83,7 +108,7 @@ func (l *CommitState) send(ctx context.Context, pending *pb.PendingCommit, pageB
 	if err := l.update(mountstore.Update{State: state}, mountstore.Synced); err != nil {
 		return nil, err
 	}
-	result, err := l.proposePending(ctx)
+	result, err := l.proposePending(ctx, false)
 	if result == nil {
 		if apierror.HasCode(err, apierror.OutcomeUnknown) {
 			return nil, l.newUnknownError(err)
@@ -97,43 +122,46 @@ func (l *CommitState) send(ctx context.Context, pending *pb.PendingCommit, pageB
 	if result.GetError() == nil && !result.GetReplayed() {
 		l.savedTree = buildSavedTree() // finishPending then finds the saved entries in place.
 	}
-	isReported := ctx.Err() == nil
-	outcome, err := l.finishPending(result, isReported)
+	response, err := l.finishPending(result)
 	if err != nil {
 		return nil, err
 	}
-	if !isReported && l.state.GetUnreported() != nil {
-		// The caller may have stopped waiting. The next commit reports the outcome, so this one must not.
-		return nil, l.newUnknownError(ctx.Err())
-	}
-	// The state may keep the outcome, and the reply is encoded after the mount is released.
-	return proto.CloneOf(outcome.GetResponse()), apierror.FromProto(outcome.GetError())
+	return response, apierror.FromProto(result.GetError())
 }
 
 // proposePending returns a result, accepting or refusing, or else an error.
-func (l *CommitState) proposePending(ctx context.Context) (*pb.Result, error) {
+func (l *CommitState) proposePending(ctx context.Context, isWithdrawal bool) (*pb.Result, error) {
 	tracker := progress.From(ctx)
 	previousPhase := tracker.Enter(progress.PhaseStorage)
-	response, err := l.storage.Propose(ctx, &pb.ProposeRequest{Command: l.state.GetPending().GetCommand()})
+	response, err := l.storage.Propose(ctx, &pb.ProposeRequest{Command: l.state.GetPending().GetCommand(), IsWithdrawal: isWithdrawal})
 	tracker.Enter(previousPhase)
 	tracker.AddConflicts(response.GetResult().GetError().GetConflicts())
 	return response.GetResult(), err
 }
 
-// finishPending stores the result of the pending commit. isReported says that its caller receives the outcome.
-func (l *CommitState) finishPending(result *pb.Result, isReported bool) (*pb.CommitOutcome, error) {
+// finishPending stores the result of the pending commit, and returns its response unless that is a refusal.
+func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, error) {
 	pending := l.state.GetPending()
 	command := pending.GetCommand()
-	outcome := &pb.CommitOutcome{RequestKey: command.GetRequestKey(), Error: result.GetError(), ToFork: command.GetCreateWorkspace().GetName()}
+	outcome := &pb.CommitOutcome{RequestKey: command.GetRequestKey(), ToFork: command.GetCreateWorkspace().GetName()}
 	update := mountstore.Update{State: l.newState(), RequestKey: command.GetRequestKey()}
 	switch {
 	case result.GetError() != nil:
+		// The next commit executes the request again after any other refusal, and after a conflict of times alone (see commitTimes).
+		if open := proto.CloneOf(l.state.GetOpenRequest()); open != nil {
+			open.Conflict, update.State.OpenRequest = nil, open
+			if apierror.Code(result.GetError().GetCode()) == apierror.Conflict && !pending.GetIsTimeOnly() {
+				open.Conflict = result.GetError()
+			}
+		}
 	case outcome.GetToFork() != "":
 		outcome.Response = pending.GetResponse()
 		outcome.Response.Generation, outcome.Response.Replayed = result.GetGeneration().GetGeneration(), result.GetReplayed()
 	case result.GetReplayed():
 		// Another request used the key first, so this mount's changes are still unsaved.
-		outcome.Response = l.newReplayedResponse(result)
+		if outcome.Response = l.newReplayedResponse(result); outcome.Response.GetChanged() && !pending.GetIsTimeOnly() {
+			update.State.Superseding = outcome
+		}
 	default:
 		response := proto.CloneOf(pending.GetResponse())
 		if response.Changed = !result.GetOmissions().GetIsComplete(); response.Changed {
@@ -146,21 +174,19 @@ func (l *CommitState) finishPending(result *pb.Result, isReported bool) (*pb.Com
 		update.SavedPaths = applyResult(pending.GetSavedPaths(), result, response)
 		response.Skipped = append(response.Skipped, listYieldedTimes(result)...)
 		outcome.Response, update.Response = response, response
+		if len(l.state.GetOpenRequest().GetRequest().GetPaths()) == 0 {
+			update.State.Superseding = nil
+		}
 	}
-	// The next commit replaces one that expired, but a plain commit must not replace one to a fork.
-	// It also replaces one of times alone whose precondition failed, which is no conflict (see commitTimes).
-	refusal := apierror.FromProto(result.GetError())
-	isReplaced := isExpiry(refusal) || pending.GetIsTimeOnly() && apierror.HasCode(refusal, apierror.Conflict)
-	isKept := !isReported && (outcome.GetToFork() != "" || !isReplaced)
-	if isKept || outcome.GetResponse().GetNeedsAcknowledgement() {
-		update.State.Unreported = outcome
+	if outcome.Response != nil {
+		update.State.OpenRequest, update.State.Unreported = nil, outcome
 	}
 	// A crash that loses this write leaves the commit pending, and storage repeats the result:
 	// the session acknowledges it only after a sync.
 	if err := l.update(update, mountstore.Deferred); err != nil {
 		return nil, l.newUnknownError(err)
 	}
-	return outcome, nil
+	return outcome.Response, nil
 }
 
 // savePendingPages saves the paths in the pages of an accepted commit. The commit stays
@@ -195,6 +221,6 @@ func (l *CommitState) newReplayedResponse(result *pb.Result) *pb.CommitResponse 
 
 func (l *CommitState) newUnknownError(cause error) error {
 	return apierror.New(apierror.OutcomeUnknown,
-		"a commit of %q may have been applied, and its result did not arrive in time (%w); the next commit of this mount returns it",
+		"a commit of %q may have been applied, and its result did not arrive in time (%w); repeat the same commit, with the same options, to get it",
 		l.record.GetDirectory(), cause)
 }

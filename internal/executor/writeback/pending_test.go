@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/session"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -68,12 +69,13 @@ func TestPendingCommitOutcomes(t *testing.T) {
 			l := newPendingState(t, fileCount)
 			require.True(t, l.HasPending())
 			require.Zero(t, l.savedTree.Len(), "nothing counts as saved before the result")
-			_, err := l.finishPending(c.result, false)
+			_, err := l.finishPending(c.result)
 			require.NoError(t, err)
 			for _, l := range []*CommitState{l, reopenCommitState(t, l.Writer)} {
 				require.False(t, l.HasPending())
 				require.Equal(t, c.lastGeneration, l.state.GetLastGeneration())
-				require.Equal(t, c.isKept, l.state.GetUnreported() != nil)
+				require.Equal(t, c.isKept, l.state.GetUnreported() != nil || l.state.GetOpenRequest().GetConflict() != nil)
+				require.NotNil(t, l.DescribeUnreported(), "the result or the request stays until it is acknowledged")
 				if c.expected == nil {
 					require.Zero(t, l.savedTree.Len())
 					continue
@@ -85,4 +87,33 @@ func TestPendingCommitOutcomes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOversizedCommitDoesNotStayPending(t *testing.T) {
+	require.Equal(t, consensus.MaxCommandBytes, maxCommandBytes)
+	l := newPendingState(t, 1)
+	oversized := &pb.Commit{Preconditions: []*pb.Precondition{{Path: make([]byte, maxCommandBytes)}}}
+	l.state.GetPending().GetCommand().Operation = &pb.Command_Commit{Commit: oversized}
+	pending := l.state.GetPending()
+	require.NoError(t, l.WithdrawPending(t.Context()))
+	require.False(t, l.HasPending())
+
+	_, err := l.send(t.Context(), pending, 0, nil)
+	require.True(t, apierror.HasCode(err, apierror.LimitExceeded), err)
+	require.False(t, l.HasPending())
+}
+
+func TestPendingCommitOfThePreviousReleaseKeepsItsOptions(t *testing.T) {
+	l := newPendingState(t, 1)
+	commit := &pb.Commit{Message: "text", Preconditions: []*pb.Precondition{{Path: []byte("input")}}}
+	state := &pb.CommitState{Pending: &pb.PendingCommit{Command: &pb.Command{RequestKey: "job", Operation: &pb.Command_Commit{Commit: commit}}}}
+	require.NoError(t, l.update(mountstore.Update{State: state}, mountstore.Synced))
+	l = reopenCommitState(t, l.Writer)
+	_, err := l.finishPending(&pb.Result{Error: apierror.ToProto(apierror.New(apierror.RequestExpired, "expired"))})
+	require.NoError(t, err)
+	answer := l.AnswerCommit(t.Context(), &pb.CommitRequest{}, nil, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
+		require.Equal(t, []any{"job", "text", [][]byte{[]byte("input")}}, []any{request.GetRequestKey(), request.GetMessage(), request.GetRequireUnchanged()})
+		return &pb.CommitResponse{Generation: 1}, nil
+	})
+	require.EqualValues(t, 1, answer.Response.GetGeneration())
 }

@@ -64,10 +64,7 @@ func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, p
 		}
 	}
 	commit := &pb.CommitRequest{Message: request.GetMessage(), Author: request.GetAuthor(), RequestKey: request.GetRequestKey()}
-	response, err := l.commitCapture(ctx, commit, func(context.Context) (*snapshot.Capture, error) { return capture, nil })
-	if outcome := l.state.GetUnreported(); outcome != nil {
-		response, err = outcome.GetResponse(), apierror.FromProto(outcome.GetError())
-	}
+	response, err := l.Commit(ctx, commit, func(context.Context) (*snapshot.Capture, error) { return capture, nil })
 	return response, explainPutError(request, err)
 }
 

@@ -48,9 +48,9 @@ const (
 	// ExecutorServiceCommitPathsProcedure is the fully-qualified name of the ExecutorService's
 	// CommitPaths RPC.
 	ExecutorServiceCommitPathsProcedure = "/snapws.v1.ExecutorService/CommitPaths"
-	// ExecutorServiceAcknowledgeForkProcedure is the fully-qualified name of the ExecutorService's
-	// AcknowledgeFork RPC.
-	ExecutorServiceAcknowledgeForkProcedure = "/snapws.v1.ExecutorService/AcknowledgeFork"
+	// ExecutorServiceAcknowledgeCommitProcedure is the fully-qualified name of the ExecutorService's
+	// AcknowledgeCommit RPC.
+	ExecutorServiceAcknowledgeCommitProcedure = "/snapws.v1.ExecutorService/AcknowledgeCommit"
 	// ExecutorServiceLookupCommitProcedure is the fully-qualified name of the ExecutorService's
 	// LookupCommit RPC.
 	ExecutorServiceLookupCommitProcedure = "/snapws.v1.ExecutorService/LookupCommit"
@@ -167,8 +167,9 @@ type ExecutorServiceClient interface {
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
 	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
-	// Confirms that the caller has a CommitResponse with needs_acknowledgement. Until then, every Commit of the mount returns that response.
-	AcknowledgeFork(context.Context, *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error)
+	// Confirms that the caller has the answer to a Commit with acknowledgement_id: a response with needs_acknowledgement, or any
+	// error but outcome_unknown. Until then, the mount's next Commit reports that result, or executes under that request's options.
+	AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
 	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
 	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
@@ -270,10 +271,10 @@ func NewExecutorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(executorServiceMethods.ByName("CommitPaths")),
 			connect.WithClientOptions(opts...),
 		),
-		acknowledgeFork: connect.NewClient[pb.AcknowledgeForkRequest, pb.AcknowledgeForkResponse](
+		acknowledgeCommit: connect.NewClient[pb.AcknowledgeCommitRequest, pb.AcknowledgeCommitResponse](
 			httpClient,
-			baseURL+ExecutorServiceAcknowledgeForkProcedure,
-			connect.WithSchema(executorServiceMethods.ByName("AcknowledgeFork")),
+			baseURL+ExecutorServiceAcknowledgeCommitProcedure,
+			connect.WithSchema(executorServiceMethods.ByName("AcknowledgeCommit")),
 			connect.WithClientOptions(opts...),
 		),
 		lookupCommit: connect.NewClient[pb.LookupCommitRequest, pb.LookupCommitResponse](
@@ -527,7 +528,7 @@ type executorServiceClient struct {
 	getStatus          *connect.Client[pb.GetStatusRequest, pb.GetStatusResponse]
 	commit             *connect.Client[pb.CommitRequest, pb.CommitResponse]
 	commitPaths        *connect.Client[pb.CommitRequest, pb.CommitResponse]
-	acknowledgeFork    *connect.Client[pb.AcknowledgeForkRequest, pb.AcknowledgeForkResponse]
+	acknowledgeCommit  *connect.Client[pb.AcknowledgeCommitRequest, pb.AcknowledgeCommitResponse]
 	lookupCommit       *connect.Client[pb.LookupCommitRequest, pb.LookupCommitResponse]
 	rebase             *connect.Client[pb.RebaseRequest, pb.RebaseResponse]
 	unmount            *connect.Client[pb.UnmountRequest, pb.UnmountResponse]
@@ -624,9 +625,9 @@ func (c *executorServiceClient) CommitPaths(ctx context.Context, req *pb.CommitR
 	return nil, err
 }
 
-// AcknowledgeFork calls snapws.v1.ExecutorService.AcknowledgeFork.
-func (c *executorServiceClient) AcknowledgeFork(ctx context.Context, req *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error) {
-	response, err := c.acknowledgeFork.CallUnary(ctx, connect.NewRequest(req))
+// AcknowledgeCommit calls snapws.v1.ExecutorService.AcknowledgeCommit.
+func (c *executorServiceClient) AcknowledgeCommit(ctx context.Context, req *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
+	response, err := c.acknowledgeCommit.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -971,8 +972,9 @@ type ExecutorServiceHandler interface {
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
 	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
-	// Confirms that the caller has a CommitResponse with needs_acknowledgement. Until then, every Commit of the mount returns that response.
-	AcknowledgeFork(context.Context, *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error)
+	// Confirms that the caller has the answer to a Commit with acknowledgement_id: a response with needs_acknowledgement, or any
+	// error but outcome_unknown. Until then, the mount's next Commit reports that result, or executes under that request's options.
+	AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
 	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
 	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
 	Rebase(context.Context, *pb.RebaseRequest) (*pb.RebaseResponse, error)
@@ -1070,10 +1072,10 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(executorServiceMethods.ByName("CommitPaths")),
 		connect.WithHandlerOptions(opts...),
 	)
-	executorServiceAcknowledgeForkHandler := connect.NewUnaryHandlerSimple(
-		ExecutorServiceAcknowledgeForkProcedure,
-		svc.AcknowledgeFork,
-		connect.WithSchema(executorServiceMethods.ByName("AcknowledgeFork")),
+	executorServiceAcknowledgeCommitHandler := connect.NewUnaryHandlerSimple(
+		ExecutorServiceAcknowledgeCommitProcedure,
+		svc.AcknowledgeCommit,
+		connect.WithSchema(executorServiceMethods.ByName("AcknowledgeCommit")),
 		connect.WithHandlerOptions(opts...),
 	)
 	executorServiceLookupCommitHandler := connect.NewUnaryHandlerSimple(
@@ -1330,8 +1332,8 @@ func NewExecutorServiceHandler(svc ExecutorServiceHandler, opts ...connect.Handl
 			executorServiceCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceCommitPathsProcedure:
 			executorServiceCommitPathsHandler.ServeHTTP(w, r)
-		case ExecutorServiceAcknowledgeForkProcedure:
-			executorServiceAcknowledgeForkHandler.ServeHTTP(w, r)
+		case ExecutorServiceAcknowledgeCommitProcedure:
+			executorServiceAcknowledgeCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceLookupCommitProcedure:
 			executorServiceLookupCommitHandler.ServeHTTP(w, r)
 		case ExecutorServiceRebaseProcedure:
@@ -1445,8 +1447,8 @@ func (UnimplementedExecutorServiceHandler) CommitPaths(context.Context, *pb.Comm
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.CommitPaths is not implemented"))
 }
 
-func (UnimplementedExecutorServiceHandler) AcknowledgeFork(context.Context, *pb.AcknowledgeForkRequest) (*pb.AcknowledgeForkResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.AcknowledgeFork is not implemented"))
+func (UnimplementedExecutorServiceHandler) AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.ExecutorService.AcknowledgeCommit is not implemented"))
 }
 
 func (UnimplementedExecutorServiceHandler) LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {

@@ -56,6 +56,7 @@ from .results import (
     RunResult,
     SkippedPath,
     Status,
+    UnreportedCommit,
     Workspace,
 )
 
@@ -116,6 +117,7 @@ __all__ = [
     "Status",
     "UnavailableError",
     "UncommittedChangesError",
+    "UnreportedCommit",
     "Usage",
     "WatchEvent",
     "Workspace",

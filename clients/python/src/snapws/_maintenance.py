@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 
 from . import results
-from ._operations import _encode_directory, list_mounts
+from ._operations import list_mounts, send_unmount
 from ._protocol import Call, Operation, Wait
 from .errors import BusyError, InvalidArgumentError, NotFoundError, SnapwsError, UnavailableError
 
@@ -41,8 +41,8 @@ def cleanup(
 ) -> Operation[results.CleanupResult]:
     """Unmount the mounts that have all of labels and are older_than (by default 24 hours, or with labels any age).
 
-    One that is in use, or was mounted or renewed within its TTL, is kept. So is one with unsaved changes,
-    unless discard is set, which needs labels.
+    One that is in use, or was mounted or renewed within its TTL, is kept. So is one with unsaved changes
+    or an applied commit that no caller knows of, unless discard is set, which needs labels.
     """
     if discard and not labels:
         raise InvalidArgumentError("a cleanup that discards changes needs labels")
@@ -52,8 +52,9 @@ def cleanup(
     for info in (yield from list_mounts()):
         if datetime.now(UTC) - info.mounted_time >= older_than and (labels or {}).items() <= info.labels.items():
             try:
-                request = {"directory": _encode_directory(info.path), "discard": discard, "unlessRenewed": True}
-                yield Call("Unmount", request, is_mutation=True)
+                options = {"mountId": info.mount_id, "discard": discard, "unlessUnreported": not discard}
+                if commit := (yield from send_unmount(info.path, options | {"unlessRenewed": True})):
+                    result.unreported_commits.append(commit)
                 result.unmounted.append(info.path)
             except NotFoundError:
                 pass  # It has ended meanwhile.

@@ -25,7 +25,15 @@ from ._protocol import (
     UnimplementedCallError,
     encode_duration,
 )
-from .errors import InvalidArgumentError, OutcomeUnknownError, SnapwsError, UnavailableError, note_kept_mount
+from .errors import (
+    InvalidArgumentError,
+    NotFoundError,
+    OutcomeUnknownError,
+    SnapwsError,
+    UnavailableError,
+    note_committed,
+    note_kept_mount,
+)
 
 MergeMode: TypeAlias = Literal["text", "union"]
 Expiry: TypeAlias = Literal["checkpoint", "discard"]
@@ -47,7 +55,23 @@ def _encode_paths(paths: Iterable[StrPath]) -> list[str]:
 def _encode_directory(directory: StrPath) -> str:
     if not os.fspath(directory):
         raise InvalidArgumentError("directory is empty")
-    return _encode_path(os.path.abspath(directory))
+    parts = Path(directory).absolute().parts
+    # The kernel follows the symbolic links before a "..", which os.path.abspath would remove as text.
+    end = max((index + 1 for index, part in enumerate(parts) if part == ".."), default=1)
+    try:
+        return _encode_path(Path(*parts[:end]).resolve(strict=True).joinpath(*parts[end:]))
+    except (OSError, RuntimeError, ValueError) as error:
+        raise InvalidArgumentError(f"resolve directory {os.fspath(directory)!r}: {error}") from error
+
+
+def _check_not_working_directory(directory: StrPath) -> None:
+    """A directory with entries is left to the executor, because the call may repeat the one that mounted there."""
+    with contextlib.suppress(OSError, ValueError):
+        if os.path.samefile(directory, ".") and not os.listdir(directory):
+            raise InvalidArgumentError(
+                f"{os.fspath(directory)!r} is the working directory, which would not show the mount: "
+                "mount from another directory, and then enter it"
+            )
 
 
 def _encode_merge(merge: MergeMode | None) -> str:
@@ -211,6 +235,7 @@ def mount(
         # A repeat with the same request_id must name the same directory.
         name = uuid.uuid5(uuid.NAMESPACE_URL, ascii((workspace, request_id))) if request_id else uuid.uuid4()
         directory = Path(tempfile.gettempdir(), f"snapws-mount-{name.hex}")
+    _check_not_working_directory(directory)
     message = {
         "workspace": workspace,
         "directory": _encode_directory(directory),
@@ -292,6 +317,7 @@ def commit(
 ) -> Operation[results.CommitResult]:
     """Save the mount's changes as a new generation. After any error the mount keeps them.
 
+    After OutcomeUnknownError, repeat the call with the same arguments.
     paths limits the commit to the changes at or below them, with the directories and atomic groups that they need.
     reservation is the one that the commit uses. provisional keeps a refusal from becoming
     the result of request_id, for a caller that will run again.
@@ -308,18 +334,34 @@ def commit(
         "reservationId": reservation.reservation_id if reservation else "",
         "provisional": provisional,
         "requestKey": request_id,
-        "canAcknowledge": True,
+        "acknowledgementId": os.urandom(16).hex(),
     }
     if paths is not None:
         request["paths"] = _encode_paths(paths)
         if not request["paths"]:
             raise InvalidArgumentError("paths is empty; pass None to commit every change")
-    response = yield Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
+    try:
+        response = yield Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
+    except SnapwsError as error:
+        if not isinstance(error, OutcomeUnknownError):
+            yield Shielded(_acknowledge_commit(request), error, is_bounded=True)
+        raise
+    result = _decode_commit(response)
     if response.get("needsAcknowledgement"):
-        # The fork exists in any case. After a failure, the next commit returns its result again.
-        with contextlib.suppress(SnapwsError):
-            yield Call("AcknowledgeFork", {"directory": request["directory"], "fork": response["workspace"]})
-    return _decode_commit(response)
+        try:
+            yield Shielded(_acknowledge_commit(request), is_bounded=True)
+        except GeneratorExit:
+            raise
+        except BaseException as interruption:
+            note_committed(interruption, result.generation if result.changed else 0)
+            raise
+    return result
+
+
+def _acknowledge_commit(request: Message) -> Operation[None]:
+    """The commit's answer is true in any case. After a failure, the next commit reports it again."""
+    with contextlib.suppress(SnapwsError):
+        yield Call("AcknowledgeCommit", {key: request[key] for key in ("directory", "acknowledgementId")})
 
 
 def _decode_commit(response: Message) -> results.CommitResult:
@@ -370,9 +412,31 @@ def rebase(
     return results.RebaseResult(_get_generation(response), _get_skipped(response))
 
 
-def unmount(directory: StrPath, *, discard: bool = False) -> Operation[None]:
-    """Remove the mount. Uncommitted changes raise UncommittedChangesError, unless discard is set."""
-    yield Call("Unmount", {"directory": _encode_directory(directory), "discard": discard}, is_mutation=True)
+def unmount(directory: StrPath, *, discard: bool = False) -> Operation[results.UnreportedCommit | None]:
+    """Remove the mount. Uncommitted changes raise UncommittedChangesError, unless discard is set.
+
+    It never applies a commit whose outcome is unknown, and returns that outcome.
+    """
+    return (yield from send_unmount(directory, {"discard": discard}))
+
+
+def send_unmount(directory: StrPath, options: Message) -> Operation[results.UnreportedCommit | None]:
+    response = yield Call("Unmount", {"directory": _encode_directory(directory), **options}, is_mutation=True)
+    if (commit := response.get("unreportedCommit")) is None:
+        return None
+    generation, request_id = _get_generation(commit), commit.get("requestKey", "")
+    replayed = commit.get("replayed", False)
+    return results.UnreportedCommit(generation != 0, request_id, commit.get("workspace", ""), generation, replayed)
+
+
+def end_own_mount(path: Path, *, discard: bool = False) -> Operation[None]:
+    """Unmount for a with block or a run. A mount stays while no caller knows of its applied commit."""
+    try:
+        yield from send_unmount(path, {"discard": discard, "unlessUnreported": not discard})
+    except NotFoundError:
+        # A mount whose directory was moved or removed gives this error too.
+        if any(info.path == path for info in (yield from list_mounts())):
+            raise
 
 
 def list_mounts() -> Operation[list[results.MountInfo]]:
@@ -493,7 +557,10 @@ def get_rules(workspace: str) -> Operation[results.PathRules]:
 
 
 def set_rules(workspace: str, rules: results.PathRules) -> Operation[results.PathRules]:
-    """Replace all of the workspace's path rules, and return them. After get_rules it can undo a concurrent change: use update_rules."""
+    """Replace all of the workspace's path rules, and return them.
+
+    After get_rules it can undo a concurrent change: use update_rules.
+    """
     return _decode_rules((yield Call("Configure", {"workspace": workspace, "rules": asdict(rules)}, is_mutation=True)))
 
 
@@ -505,9 +572,21 @@ def update_rules(
     exclude: list[str] | None = None,
     merge: list[results.MergeRule] | None = None,
 ) -> Operation[results.PathRules]:
-    """Replace the kinds of rule that are not None, in one step, and return all of them. An empty list clears its kind."""
-    rules = {"atomic": atomic, "regenerable": regenerable, "exclude": exclude, "merge": None if merge is None else [asdict(rule) for rule in merge]}
-    request = {"workspace": workspace, "rules": rules, "keptKinds": {kind: value is None for kind, value in rules.items()}}
+    """Replace the kinds of rule that are not None, in one step, and return all of them.
+
+    An empty list clears its kind.
+    """
+    rules = {
+        "atomic": atomic,
+        "regenerable": regenerable,
+        "exclude": exclude,
+        "merge": None if merge is None else [asdict(rule) for rule in merge],
+    }
+    request = {
+        "workspace": workspace,
+        "rules": rules,
+        "keptKinds": {kind: value is None for kind, value in rules.items()},
+    }
     return _decode_rules((yield Call("UpdateRules", request, is_mutation=True)))
 
 

@@ -444,9 +444,6 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
     """Decode a snapws.v1.Error, which Connect sends in the binary encoding even to a JSON client."""
     fields = _Fields(data)
     code, message = fields.get_text(1), fields.get_text(2)
-    if code != errors.ConflictError.code:
-        error: errors.SnapwsError = _ERROR_CLASSES.get(code, errors.InternalError)(message)
-        return error
     conflicts = [
         Conflict(
             os.fsdecode(conflict.get_bytes(1)),
@@ -456,7 +453,11 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
         )
         for conflict in map(_Fields, fields.strings[3])
     ]
-    return errors.ConflictError(message, conflicts)
+    error: errors.SnapwsError = _ERROR_CLASSES.get(code, errors.InternalError)(message)
+    if isinstance(error, errors.ConflictError):
+        error.conflicts = conflicts
+    error.committed_generation = fields.integers.get(5, 0)
+    return error
 
 
 class _Fields:

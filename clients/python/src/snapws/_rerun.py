@@ -61,6 +61,7 @@ def run(
     Unsaved work is discarded only when a later execution supersedes it: the exception names the mount that is kept.
     An earlier commit with the same request_id supersedes it too. If that is known at the start, work is not called.
     discard_on_failure keeps no mount after an exception, unless the outcome of the commit is unknown.
+    After OutcomeUnknownError, call commit on its kept_path with the same commit options.
     Each mount has a TTL, by default an hour, which is renewed. The one that is kept loses it.
     """
     if retries > 0 and mount and (mount.get("generation") or mount.get("checkpoint")):
@@ -71,7 +72,10 @@ def run(
         first = yield from operations.look_up_run(workspace, request_id, commit.get("to_fork", ""))
         if first:
             return first
-    state = _Run(workspace, work, mount or {}, commit or {}, Path(scratch_directory or tempfile.gettempdir()))
+    commit = (commit or CommitOptions()).copy()
+    if not isinstance(required_paths := commit.get("require_unchanged", ()), str):
+        commit["require_unchanged"] = list(required_paths)  # Each execution needs them, and an iterator has one pass.
+    state = _Run(workspace, work, mount or {}, commit, Path(scratch_directory or tempfile.gettempdir()).absolute())
     try:
         while True:
             with contextlib.ExitStack() as stack:
@@ -112,6 +116,8 @@ class _Run:
         self._contended_paths: set[str] = set()
         self._refusal_count = self.execution_count = 0
         self.kept_path: Path | None = None
+        self._left_paths: list[Path] = []
+        """The mounts beside kept_path that could not be removed. They keep their TTL."""
         self._conflicts: list[Conflict] = []
         self._timings: dict[str, float] = {}
 
@@ -136,6 +142,7 @@ class _Run:
         path = self._scratch_directory / f"snapws-run-{os.urandom(8).hex()}"
         with self._measure("mount"):
             mount = yield from self._mount(path)
+        path = mount.path
         self.execution_count += 1
         is_committing = False
         self.scopes[path] = Scope(mount)
@@ -174,46 +181,59 @@ class _Run:
 
     def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:
         self._committed_generation = commit.generation if commit.changed else 0
-        is_unmounted = yield from _try_unmount(path, discard=commit.replayed)
-        yield from self._replace_kept_mount(None if is_unmounted else path)
+        is_superseded = commit.replayed and bool(self._commit_options.get("request_id"))
+        failure = yield from _try_unmount(path, discard=is_superseded)
+        yield from self._replace_kept_mount(path if failure else None)
         if self.kept_path:
             yield from _restart_timeout(self.scopes[self.kept_path].remove_ttl())
 
     def _end_failed_execution(
         self, mount: MountInfo, path: Path, commit_error: BaseException | None
     ) -> Operation[None]:
-        is_cancelled = commit_error is not None and not isinstance(commit_error, Exception)
-        if is_cancelled and not self._commit_options.get("to_fork"):
-            # If nothing is left to save, another commit only reports the result of the cancelled one.
-            with contextlib.suppress(errors.SnapwsError):
+        # Any exception but the executor's answer can have interrupted a commit that is applied.
+        is_interrupted = commit_error is not None and not isinstance(commit_error, errors.SnapwsError)
+        if is_interrupted and not self._commit_options.get("to_fork"):
+            # If nothing is left to save, another commit only reports the result of the interrupted one.
+            with contextlib.suppress(Exception):
                 if not (yield from operations.get_status(path)).changes:
                     yield from self._end_saved_execution(path, (yield from self._commit(mount, None, is_last=True)))
                     return
         # Only its mount can resolve a commit whose outcome is unknown.
-        self._is_outcome_unknown = is_cancelled or isinstance(commit_error, errors.OutcomeUnknownError)
-        if (
-            self._is_outcome_unknown
-            or isinstance(commit_error, errors.ConflictError)
-            or not (yield from _try_unmount(path))
-        ):
+        self._is_outcome_unknown = is_interrupted or isinstance(commit_error, errors.OutcomeUnknownError)
+        if self._is_outcome_unknown or isinstance(commit_error, errors.ConflictError):
             yield from self._replace_kept_mount(path)
+        elif failure := (yield from _try_unmount(path)):
+            if isinstance(failure, errors.UncommittedChangesError) or (yield from _has_changes(path)):
+                yield from self._replace_kept_mount(path)
+            else:
+                self._add_left_mount(path)
+
+    def _add_left_mount(self, path: Path) -> None:
+        """Record a mount that could not be removed, and that supersedes no other."""
+        if self.kept_path:
+            self._left_paths.append(path)
+        else:
+            self.kept_path = path
 
     def end_with_error(self, error: BaseException, *, discards: bool) -> Operation[None]:
         """Discard the kept mount, or hand it over to the caller."""
-        if self._committed_generation:
-            error.add_note(f"the run committed generation {self._committed_generation}")
+        errors.note_committed(error, self._committed_generation)
         if discards and not self._is_outcome_unknown:
             yield from self._replace_kept_mount(None)
         if self.kept_path:
             errors.note_kept_mount(error, self.kept_path)
-            yield from _restart_timeout(self.scopes[self.kept_path].remove_ttl())
+            if scope := self.scopes.get(self.kept_path):
+                yield from _restart_timeout(scope.remove_ttl())
+        for path in self._left_paths:
+            error.add_note(f"the mount at {str(path)!r} could not be removed")
 
     def _mount(self, path: Path) -> Operation[MountInfo]:
         try:
             return (yield from _restart_timeout(operations.mount(self._workspace, path, **self._mount_options)))
         except errors.OutcomeUnknownError as error:
             # The work has not started, so no commit is in doubt.
-            yield from _try_unmount(path)
+            if (yield from _try_unmount(path)):
+                self._add_left_mount(path)
             raise errors.UnavailableError(f"mount {str(path)!r}: {error}") from error
 
     def _commit(self, mount: MountInfo, reservation: Reservation | None, is_last: bool) -> Operation[CommitResult]:
@@ -224,14 +244,23 @@ class _Run:
 
     def _replace_kept_mount(self, path: Path | None) -> Operation[None]:
         superseded, self.kept_path = self.kept_path, path
-        if superseded and not (yield from _try_unmount(superseded, discard=True)):
-            self.kept_path = path or superseded
+        if superseded and (yield from _try_unmount(superseded, discard=True)):
+            self._add_left_mount(superseded)
 
 
-def _try_unmount(path: Path, *, discard: bool = False) -> Operation[bool]:
-    """Return whether no mount remains at path."""
+def _try_unmount(path: Path, *, discard: bool = False) -> Operation[errors.SnapwsError | None]:
+    """Return why a mount may remain at path, or None."""
     try:
-        yield from _restart_timeout(operations.unmount(path, discard=discard))
+        yield from _restart_timeout(operations.end_own_mount(path, discard=discard))
     except errors.SnapwsError as error:
-        return isinstance(error, errors.NotFoundError)
-    return True
+        return error
+    return None
+
+
+def _has_changes(path: Path) -> Operation[bool]:
+    """Return whether the mount at path is known to have uncommitted changes of content."""
+    try:
+        status = yield from _restart_timeout(operations.get_status(path))
+    except errors.SnapwsError:
+        return False
+    return any(change.kind != "touched" for change in status.changes)

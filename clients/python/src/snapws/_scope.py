@@ -71,9 +71,7 @@ class Scope:
 
     def _unmount(self, path: Path, pending_error: BaseException | None) -> Operation[None]:
         try:
-            yield from operations.unmount(path)
-        except errors.NotFoundError:
-            pass  # The block unmounted it.
+            yield from operations.end_own_mount(path)
         except errors.SnapwsError as error:
             yield from self.remove_ttl()
             errors.note_kept_mount(pending_error or error, path)

@@ -14,6 +14,8 @@ class SnapwsError(Exception):
     retryable: ClassVar[bool] = False
     kept_path: Path | None = None
     """The mount that a run or a with block left in place, because it may hold unsaved work."""
+    committed_generation: int = 0
+    """The generation of a commit that was applied before this error, and whose result the caller has not received."""
 
 
 class NotFoundError(SnapwsError):
@@ -92,10 +94,16 @@ class NoSpaceError(SnapwsError):
 
 
 class OutcomeUnknownError(SnapwsError):
-    """The request may be applied. Another commit of the mount, or a repeat with its request_id, gives the result."""
+    """The request may be applied. Repeat a commit with the same arguments, or another call with its request_id."""
 
     code = "outcome_unknown"
-    retryable = True
+
+
+def note_committed(error: BaseException, generation: int) -> None:
+    """Give any exception, a cancellation included, a note and the attribute committed_generation."""
+    if generation and vars(error).get("committed_generation") != generation:
+        error.add_note(f"the run committed generation {generation}")
+        vars(error)["committed_generation"] = generation
 
 
 def note_kept_mount(error: BaseException, path: Path) -> None:

@@ -228,9 +228,23 @@ class KeptMount:
 
 
 @dataclass(frozen=True)
+class UnreportedCommit:
+    """A mount's last commit, whose result no caller had received when the mount ended."""
+
+    applied: bool
+    """False for a commit that never will be. generation is then 0."""
+    request_id: str
+    workspace: str
+    generation: int
+    replayed: bool
+
+
+@dataclass(frozen=True)
 class CleanupResult:
     unmounted: list[Path]
     kept: list[KeptMount]
+    unreported_commits: list[UnreportedCommit] = field(default_factory=list)
+    """Those of the unmounted mounts."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,130 @@
+import asyncio
+import contextlib
+
+import pytest
+
+import snapws
+from snapws import _protocol
+
+
+class TimeLimitError(Exception):
+    pass
+
+
+@pytest.fixture
+def fail_next_reply(monkeypatch):
+    """Return a function that makes the next call of a method raise an error, once the executor has answered it."""
+    run_exchange, errors = _protocol._Exchange.run, {}
+
+    def run(exchange):
+        if (error := errors.pop(exchange._call.method, None)) is None:
+            return (yield from run_exchange(exchange))
+        with contextlib.suppress(snapws.SnapwsError):
+            yield from run_exchange(exchange)
+        raise error
+
+    monkeypatch.setattr(_protocol._Exchange, "run", run)
+    return errors.__setitem__
+
+
+def write_output(mount):
+    (mount.path / "output").write_text("ours")
+
+
+def change_file(client, workspace, name):
+    client.run(workspace, lambda mount: (mount.path / name).write_text(mount.mount_id))
+
+
+def test_unknown_outcome_is_not_retryable():
+    assert not snapws.OutcomeUnknownError.retryable
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_with_block_keeps_an_unknown_outcome(socket, client, workspace, fail_next_reply, is_async):
+    def commit_in_block():
+        with client.mount(workspace) as mount:
+            write_output(mount)
+            mount.commit()
+
+    async def commit_in_async_block():
+        async with snapws.AsyncClient(socket).mount(workspace) as mount:
+            write_output(mount)
+            await mount.commit()
+
+    fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError) as failure:
+        asyncio.run(commit_in_async_block()) if is_async else commit_in_block()
+    assert client.unmount(failure.value.kept_path) == snapws.UnreportedCommit(True, "", workspace, 2, False)
+
+
+def test_refusal_stays_until_it_is_received(client, workspace, fail_next_reply):
+    mount = client.mount(workspace)
+    write_output(mount)
+    change_file(client, workspace, "input")
+    fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError):
+        mount.commit(require_unchanged=["input"])
+    with pytest.raises(snapws.ConflictError):
+        mount.commit()
+    assert mount.commit().changed
+
+
+@pytest.mark.parametrize("method", ["Commit", "AcknowledgeCommit"])
+def test_exception_during_the_commit_of_a_run_names_its_generation(client, workspace, fail_next_reply, method):
+    fail_next_reply(method, TimeLimitError())
+    with pytest.raises(TimeLimitError) as failure:
+        client.run(workspace, write_output)
+    assert (failure.value.committed_generation, client.list_mounts()) == (2, [])
+
+
+def test_failed_rerun_without_changes_keeps_the_first_execution(client, workspace):
+    paths = []
+
+    def work(mount):
+        paths.append(mount.path)
+        if len(paths) == 2:
+            open_files.enter_context((mount.path / "output").open())
+            raise TimeLimitError
+        change_file(client, workspace, "output")
+        write_output(mount)
+
+    with contextlib.ExitStack() as open_files, pytest.raises(TimeLimitError) as failure:
+        client.run(workspace, work, retries=1)
+    assert (failure.value.kept_path / "output").read_text() == "ours"
+    assert any(str(paths[1]) in note for note in failure.value.__notes__)
+
+
+def test_rerun_keeps_the_preconditions_of_an_iterator(client, workspace):
+    def work(mount):
+        write_output(mount)
+        change_file(client, workspace, "input" if mount.generation == 1 else "second-input")
+
+    with pytest.raises(snapws.ConflictError):
+        client.run(workspace, work, retries=1, commit={"require_unchanged": iter(["input", "second-input"])})
+
+
+def test_run_names_a_mount_whose_reply_was_lost(client, workspace, fail_next_reply):
+    for method in ("Mount", "CancelMount", "Unmount"):
+        fail_next_reply(method, snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.UnavailableError) as failure:
+        client.run(workspace, write_output)
+    assert failure.value.kept_path
+
+
+def test_run_outlives_a_change_of_the_working_directory(client, workspace, tmp_path, monkeypatch):
+    def work(mount):
+        write_output(mount)
+        monkeypatch.chdir("/")
+        raise TimeLimitError
+
+    monkeypatch.chdir(tmp_path)
+    with pytest.raises(TimeLimitError) as failure:
+        client.run(workspace, work, scratch_directory="scratch")
+    assert (failure.value.kept_path / "output").exists()
+
+
+def test_with_block_reports_a_mount_whose_directory_is_gone(client, workspace, fail_next_reply):
+    fail_next_reply("Unmount", snapws.NotFoundError("the mount was moved"))
+    with pytest.raises(snapws.NotFoundError) as failure, client.mount(workspace) as mount:
+        write_output(mount)
+    assert failure.value.kept_path == mount.path

@@ -1,0 +1,301 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A mount remembers a commit from its arrival until a caller has acknowledged the answer, through restarts, rebases and checkpoints:
+//
+//	none --AnswerCommit--> open request --accepted or replayed--> unreported outcome --Acknowledge--> none
+//	                            '--------------------- any error --Acknowledge--> none
+//
+// Invariants:
+//
+//   - A request with options is synced before its capture. While it is open, the next commit executes under its options, or reports its conflict.
+//   - Preconditions hold for the generation that the mount showed when they arrived, so after a rebase the request is refused.
+//   - The outcome of a replay or of a commit to a fork is the whole answer to the next commit.
+//   - After a replay of another mount's commit, only a commit with a new request key saves this mount's changes.
+
+// Answer is the result of one call of Commit.
+type Answer struct {
+	Response *pb.CommitResponse
+	Err      error
+	// NeedsAcknowledgement says that the state keeps this answer until Acknowledge.
+	NeedsAcknowledgement bool
+}
+
+// ExecuteFunc saves the mount as request says, with Commit or CommitToFork.
+type ExecuteFunc func(request *pb.CommitRequest) (*pb.CommitResponse, error)
+
+// AnswerCommit reports the result of an earlier commit that no caller has acknowledged, or else executes request under that commit's options.
+// The caller has resolved the pending commit. recoveryErr says why the mount cannot be captured, or is nil.
+func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitRequest, recoveryErr error, execute ExecuteFunc) Answer {
+	if answer, ok := l.reportOutcome(request, recoveryErr); ok {
+		return answer
+	}
+	open := l.state.GetOpenRequest()
+	if response, err := l.findOwnResponse(ctx, request); response != nil || err != nil {
+		isOpen := open != nil && open.GetRequest().GetRequestKey() == request.GetRequestKey()
+		return Answer{response, err, err == nil && isOpen}
+	}
+	earlier := l.state.GetUnreported()
+	if open != nil {
+		if err := l.checkOpenRequest(open, request); err != nil {
+			return Answer{nil, addEarlierOutcome(err, earlier), true}
+		}
+		request = inheritOptions(request, open.GetRequest())
+	}
+	if err := l.openRequest(request); err != nil {
+		if open != nil || earlier != nil {
+			return Answer{Err: l.newUnknownError(err)}
+		}
+		return Answer{Err: err}
+	}
+	response, err := execute(request)
+	if err == nil {
+		return l.closeRequest(request, response)
+	}
+	if code := apierror.From(err).Code; code.IsRetryable() && earlier != nil && request.GetRequestKey() == "" {
+		// This may be a repeat of the earlier commit, of which a retryable error would be untrue.
+		err = apierror.New(apierror.OutcomeUnknown, "%w", err)
+	}
+	return Answer{nil, addEarlierOutcome(err, earlier), !apierror.HasCode(err, apierror.OutcomeUnknown)}
+}
+
+// Acknowledge forgets the open request and the unreported outcome, once a caller has the last Answer.
+func (l *CommitState) Acknowledge() error {
+	state := l.newState()
+	state.OpenRequest, state.Unreported = nil, nil
+	return l.storeClosed(state)
+}
+
+// storeClosed stores a state that has no open request. A plain commit that sent nothing needs no write, so it also ends on a full disk.
+func (l *CommitState) storeClosed(state *pb.CommitState) error {
+	if l.isRequestUnstored && state.Unreported == l.state.GetUnreported() && state.Superseding == l.state.GetSuperseding() {
+		l.state, l.isRequestUnstored = state, false
+		return nil
+	}
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// reportOutcome answers request without executing it, if the unreported outcome requires that.
+func (l *CommitState) reportOutcome(request *pb.CommitRequest, recoveryErr error) (_ Answer, ok bool) {
+	outcome, key := l.state.GetUnreported(), request.GetRequestKey()
+	if outcome == nil || l.state.GetOpenRequest() != nil {
+		return Answer{}, false
+	}
+	response := proto.CloneOf(outcome.GetResponse())
+	endsCall := response.GetReplayed() || outcome.GetToFork() != ""
+	switch {
+	case key != "" && key != outcome.GetRequestKey(), request.GetToFork() != "" && request.GetToFork() != outcome.GetToFork():
+		err := apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one, whose result no caller had received; repeat it")
+		return Answer{nil, addEarlierOutcome(err, outcome), true}, endsCall
+	case key != "":
+		response.Replayed = true
+	case endsCall:
+	case recoveryErr != nil && !apierror.From(recoveryErr).Code.IsRetryable():
+		reason := "later changes, if any: " + apierror.ToProto(recoveryErr).GetMessage()
+		response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: []byte("."), Reason: reason})
+	default:
+		return Answer{}, false
+	}
+	return Answer{response, nil, true}, true
+}
+
+// findOwnResponse returns the response of this mount's earlier commit with the request's key, unless storage has freed that key.
+func (l *CommitState) findOwnResponse(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	key := request.GetRequestKey()
+	if key == "" || request.GetToFork() != "" {
+		return nil, nil
+	}
+	response, err := l.store.GetResponse(l.mountID, key)
+	if response == nil || err != nil {
+		return nil, err
+	}
+	response.Replayed = true
+	first, err := l.lookUpRequest(ctx, newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription))
+	switch {
+	case first == nil && err != nil:
+		return nil, l.newUnknownError(err)
+	case first == nil && !response.GetChanged() && (l.record.GetReadOnly() || !l.storage.IsActive(format.StateVersion2)):
+		return response, nil // Storage does not record such a key.
+	case err == nil && first != nil && (first.GetGeneration().GetGeneration() == response.GetGeneration() || first.GetOmissions().GetIsComplete()):
+		return response, nil
+	}
+	return nil, nil
+}
+
+// checkOpenRequest returns the answer to request if it must not execute the open one.
+func (l *CommitState) checkOpenRequest(open *pb.OpenRequest, request *pb.CommitRequest) error {
+	first, refusal := open.GetRequest(), apierror.FromProto(open.GetConflict())
+	if isAnotherRequest(request, first) {
+		return apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one (%s), which was not applied; repeat it",
+			describeRequest(first))
+	}
+	if shown := uint64(l.GetShownGeneration()); shown != open.GetShownGeneration() && hasPreconditions(first) {
+		err := apierror.New(apierror.Conflict, "the earlier commit (%s) was not applied: its preconditions refer to generation %d, "+
+			"and the mount has been rebased onto %d since. Check the changes in %q against that generation, and commit again",
+			describeRequest(first), open.GetShownGeneration(), shown, l.record.GetDirectory())
+		err.Conflicts = open.GetConflict().GetConflicts()
+		return err
+	}
+	if mayMerge := cmp.Or(request.GetMerge(), first.GetMerge()) != pb.MergeMode_MERGE_MODE_NONE || l.hasMergeRules() || l.hasGitConflict(refusal); mayMerge {
+		return nil
+	}
+	return l.explainRefusal(refusal)
+}
+
+func hasPreconditions(request *pb.CommitRequest) bool {
+	return request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0
+}
+
+// isAnotherRequest reports whether request has an option that contradicts first.
+func isAnotherRequest(request, first *pb.CommitRequest) bool {
+	key, firstKey, paths := request.GetRequestKey(), first.GetRequestKey(), request.GetPaths()
+	return key != "" && firstKey != "" && key != firstKey ||
+		request.GetToFork() != "" && request.GetToFork() != first.GetToFork() ||
+		first.GetToFork() != "" && (hasPreconditions(request) || request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE) ||
+		len(paths) > 0 && !slices.EqualFunc(paths, first.GetPaths(), slices.Equal)
+}
+
+// inheritOptions returns request with the preconditions of first, and with each other option of first that it does not set.
+// It keeps its own paths, because its success says that those are saved.
+func inheritOptions(request, first *pb.CommitRequest) *pb.CommitRequest {
+	merged := proto.CloneOf(request)
+	merged.RequestKey, merged.ToFork = cmp.Or(request.GetRequestKey(), first.GetRequestKey()), first.GetToFork()
+	merged.Message, merged.Author = cmp.Or(request.GetMessage(), first.GetMessage()), cmp.Or(request.GetAuthor(), first.GetAuthor())
+	merged.Merge, merged.AllowOpenFiles = cmp.Or(request.GetMerge(), first.GetMerge()), request.GetAllowOpenFiles() || first.GetAllowOpenFiles()
+	merged.RequireHead = request.GetRequireHead() || first.GetRequireHead()
+	merged.RequireUnchanged = slices.Concat(request.GetRequireUnchanged(), first.GetRequireUnchanged())
+	slices.SortFunc(merged.RequireUnchanged, slices.Compare)
+	merged.RequireUnchanged = slices.CompactFunc(merged.RequireUnchanged, slices.Equal)
+	return merged
+}
+
+func describeRequest(request *pb.CommitRequest) string {
+	description := "without a request ID"
+	if request.GetRequestKey() != "" {
+		description = fmt.Sprintf("request ID %q", request.GetRequestKey())
+	}
+	if request.GetToFork() != "" {
+		description += fmt.Sprintf(", to fork %q", request.GetToFork())
+	}
+	return description
+}
+
+// openRequest makes request the open one. One without options is stored only with its pending commit, because a plain commit repeats it anyway.
+func (l *CommitState) openRequest(request *pb.CommitRequest) error {
+	options := proto.CloneOf(request)
+	options.Directory, options.ReservationId, options.AcknowledgementId = nil, nil, ""
+	state := l.newState()
+	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: uint64(l.GetShownGeneration())}
+	if proto.Size(options) == 0 {
+		l.state, l.isRequestUnstored = state, l.isRequestUnstored || l.state.GetOpenRequest() == nil
+		return nil
+	}
+	if err := l.store.CheckSpace(proto.Size(options)); err != nil {
+		return err
+	}
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// closeRequest ends the open request after a success. finishPending has done that already if storage judged a delta.
+func (l *CommitState) closeRequest(request *pb.CommitRequest, response *pb.CommitResponse) Answer {
+	state := l.newState()
+	if state.OpenRequest == nil {
+		return Answer{proto.CloneOf(response), nil, true}
+	}
+	earlier, needsAcknowledgement := state.Unreported, true
+	if state.OpenRequest = nil; response.GetReplayed() {
+		state.Unreported = &pb.CommitOutcome{RequestKey: request.GetRequestKey(), Response: response, ToFork: request.GetToFork()}
+	} else if earlier != nil && request.GetRequestKey() == "" {
+		response = earlier.GetResponse()
+	} else {
+		needsAcknowledgement = false
+	}
+	if !response.GetReplayed() && len(request.GetPaths()) == 0 {
+		state.Superseding = nil
+	}
+	if err := l.storeClosed(state); err != nil {
+		return Answer{Err: l.newUnknownError(err)}
+	}
+	return Answer{proto.CloneOf(response), nil, needsAcknowledgement}
+}
+
+// addEarlierOutcome names, in the error of a commit, an earlier commit that was applied. outcome may be nil.
+func addEarlierOutcome(err error, outcome *pb.CommitOutcome) error {
+	if outcome == nil {
+		return err
+	}
+	response := outcome.GetResponse()
+	wrapped := apierror.From(fmt.Errorf("the earlier commit was accepted as generation %d of %q, but later changes are not saved: %w",
+		response.GetGeneration(), response.GetWorkspace(), err))
+	wrapped.CommittedGeneration = response.GetGeneration()
+	return wrapped
+}
+
+// checkNotSuperseded refuses a commit without a request key, if another mount's commit has used the key of this mount's changes.
+func (c *commit) checkNotSuperseded() error {
+	outcome := c.state.GetSuperseding()
+	if outcome == nil || c.request.GetRequestKey() != "" || len(c.changes) == 0 {
+		return nil
+	}
+	return apierror.New(apierror.AlreadyExists, "the changes in %q belong to request ID %q, which another mount committed as generation %d. "+
+		"Drop them with `snapws unmount --discard`, or save them too with a new --request-id", c.record.GetDirectory(), outcome.GetRequestKey(),
+		outcome.GetResponse().GetGeneration())
+}
+
+// DescribeUnreported returns the commit whose answer no caller has acknowledged, or nil. It is not applied if its generation is 0, unless it is pending.
+func (l *CommitState) DescribeUnreported() *pb.UnreportedCommit {
+	if outcome := l.state.GetUnreported(); outcome != nil {
+		response := outcome.GetResponse()
+		return &pb.UnreportedCommit{
+			RequestKey: outcome.GetRequestKey(), Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Replayed: response.GetReplayed(),
+		}
+	}
+	if request := l.state.GetOpenRequest().GetRequest(); request != nil {
+		return &pb.UnreportedCommit{RequestKey: request.GetRequestKey(), Workspace: cmp.Or(request.GetToFork(), l.record.GetWorkspace().GetName())}
+	}
+	return nil
+}
+
+// KeepRequests takes over the requests and results of the commit state that a rebase replaces.
+func (l *CommitState) KeepRequests(previous *CommitState) error {
+	if err := l.store.CopyResponses(previous.mountID, l.mountID); err != nil {
+		return err
+	}
+	state, old := l.newState(), previous.state
+	if old.GetOpenRequest() == nil && old.GetUnreported() == nil && old.GetSuperseding() == nil {
+		return nil
+	}
+	state.OpenRequest, state.Unreported, state.Superseding = old.GetOpenRequest(), old.GetUnreported(), old.GetSuperseding()
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// migrateRequest gives the stored state of an earlier release its open request, from what its pending commit or its refusal has.
+func (l *CommitState) migrateRequest() {
+	state, request := l.state, &pb.CommitRequest{}
+	switch command := state.GetPending().GetCommand(); {
+	case state.GetOpenRequest() != nil:
+	case command != nil:
+		request.RequestKey, request.Message, request.Author = command.GetRequestKey(), command.GetCommit().GetMessage(), command.GetCommit().GetAuthor()
+		for _, precondition := range command.GetCommit().GetPreconditions() {
+			request.RequireUnchanged = append(request.RequireUnchanged, precondition.GetPath())
+		}
+		state.OpenRequest = &pb.OpenRequest{Request: request, ShownGeneration: uint64(l.GetShownGeneration())}
+	case state.GetUnreported().GetError() != nil:
+		request.RequestKey = state.GetUnreported().GetRequestKey()
+		state.OpenRequest = &pb.OpenRequest{Request: request, ShownGeneration: uint64(l.GetShownGeneration()), Conflict: state.GetUnreported().GetError()}
+		state.Unreported = nil
+	}
+}

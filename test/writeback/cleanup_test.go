@@ -1,0 +1,90 @@
+package writeback
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestCleanupSparesAMountThatReplacedTheListedOne(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	w := newWorkspace(t, cluster, "echo 1 > a")
+	r, replaced := w.mount(0, ""), make(chan error, 1)
+	replacingClient := newProxiedClient(t, cluster, func(response *http.Response) error {
+		if strings.HasSuffix(response.Request.URL.Path, "/ListMounts") {
+			unmountErr := r.client.Unmount(t.Context(), r.Path, client.UnmountOptions{})
+			_, mountErr := r.client.Mount(t.Context(), w.name, r.Path, client.MountOptions{})
+			replaced <- errors.Join(unmountErr, mountErr)
+		}
+		return nil
+	})
+	result, err := replacingClient.Cleanup(t.Context(), client.CleanupOptions{})
+	require.NoError(t, errors.Join(err, <-replaced))
+	require.Empty(t, result.Unmounted)
+	require.Equal(t, files{"a": "1\n"}, r.readFiles())
+}
+
+func TestCleanupSparesALiveRun(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	w := newWorkspace(t, cluster, "")
+	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory()}
+	_, err := w.getClient(0).Run(t.Context(), w.name, options, func(ctx context.Context, _ client.Mount) error {
+		result, err := w.getClient(0).Cleanup(ctx, client.CleanupOptions{})
+		require.Len(t, result.Kept, 1)
+		return err
+	})
+	require.NoError(t, err)
+}
+
+func TestExpiryDoesNotRelyOnADeletedCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	var w *workspace
+	var r *run
+	var checkpoints []client.Checkpoint
+	// The renewal must come while the expiry waits for storage. If it is early or late, the setup starts again.
+	testcluster.WaitUntil(t, "a renewal revives a mount during its expiry's checkpoint", func() bool {
+		w = newWorkspace(t, cluster, "")
+		r = w.mount(0, "echo 1 > a")
+		cluster.Storage[0].Pause()
+		mount, err := r.client.SetTTL(t.Context(), r.Path, time.Second)
+		require.NoError(t, err)
+		testcluster.WaitUntil(t, "the expiry holds the mount", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			_, err := r.client.GetStatus(ctx, r.Path)
+			return err != nil
+		})
+		_, err = r.client.Renew(t.Context(), r.Path)
+		require.NoError(t, err)
+		defer r.client.KeepRenewed(mount)()
+		cluster.Storage[0].Resume()
+		if _, err := r.client.SetTTL(t.Context(), r.Path, time.Hour); err != nil {
+			return false
+		}
+		if checkpoints, _ = r.client.ListCheckpoints(t.Context(), w.name); len(checkpoints) == 0 {
+			require.NoError(t, r.client.Unmount(t.Context(), r.Path, client.UnmountOptions{Discard: true}))
+		}
+		return len(checkpoints) > 0
+	})
+	for _, checkpoint := range checkpoints {
+		_, err := r.client.DeleteCheckpoint(t.Context(), checkpoint.ID)
+		require.NoError(t, err)
+	}
+	_, err := r.client.SetTTL(t.Context(), r.Path, time.Millisecond)
+	require.NoError(t, err)
+	w.waitUntilUnmounted()
+	checkpoints, err = r.client.ListCheckpoints(t.Context(), w.name)
+	require.NoError(t, err)
+	require.NotEmpty(t, checkpoints)
+}
