@@ -12,3 +12,5 @@
 | `delete --purge` was `not_found` for a deleted workspace | The name led only to the last one, which was recovered. | The plan searches for the one before. | `TestPurgeFindsAnOlderDeletedWorkspace` |
 | A repeated `restore` was `invalid_argument` | It compared the message of its generation, which was purged. | It does so only for a result without a description. | `TestRepeatOfAPurgedRestoreIsReplayed` |
 | `remaining` was empty while a fork made during the purge kept the secret's pack | A fork copies all that a layer stores, and the copies were listed once. | Such a fork is erased too. A purge is `busy` if a fork started to copy after its plan. | `TestPurgeErasesAForkThatCopiesTheWorkspaceMeanwhile`, `TestForkIsErasedIfItCopiesAPurgedBase` |
+| The same for a `commit --to-fork` that references stored packs | The same | The same, but only from the purge's log entry on. | `TestPurgeErasesAWorkspaceThatSharesItsPackMeanwhile` |
+| `delete --purge` of a fork omitted a sibling that had deleted the secret and kept their hidden base | Only the fork's own descendants were searched. | Each fork that hides a file of that base is listed. | `TestPurgeListsASiblingThatHidesTheirBase` |

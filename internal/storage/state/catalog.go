@@ -31,6 +31,7 @@ func (t *transaction) storeChunks(workspace *pb.WorkspaceRecord, delta *pb.Delta
 	for _, inline := range delta.GetInlineChunks() {
 		t.storeInlineChunk(workspace, inline.Hash, inline.Data)
 	}
+	t.registerSharedPacks(workspace, delta.GetPacks())
 	for _, pack := range delta.GetPacks() {
 		if err := t.addPack(workspace, pack); err != nil {
 			return err

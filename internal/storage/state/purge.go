@@ -101,15 +101,37 @@ func (t *transaction) registerCopy(fork *pb.WorkspaceRecord) {
 		layer := t.getWorkspace(reference.WorkspaceId)
 		layer.CopiedIndex = t.global.Index
 		t.saveWorkspace(layer)
-		if record := t.getPurge(layer.Id); record != nil && record.FinishIndex == 0 {
-			fork.CopiesPurgedContent, record.Copies = true, append(record.Copies, &pb.WorkspaceCopy{WorkspaceId: fork.Id})
-			t.savePurge(record, 0)
+		if t.getPendingPurgeIndex(layer.Id) != 0 {
+			t.addPurgedCopy(layer.Id, fork)
 		}
 		for range t.scanBackward(makeKey(tableBasePin, layer.Id), encodeNumber(layer.PurgedBefore)) {
 			fork.CopiesPurgedContent = true
 			break
 		}
 	}
+}
+
+// registerSharedPacks is registerCopy for a new workspace that references stored packs, as a commit to a fork does.
+func (t *transaction) registerSharedPacks(fork *pb.WorkspaceRecord, packs []*pb.Pack) {
+	if fork.Status != statusBuilding || fork.CopiesPurgedContent || !t.isActive(format.StateVersion2) {
+		return
+	}
+	shared := slices.DeleteFunc(slices.Clone(packs), func(pack *pb.Pack) bool { return t.getPack(pack.GetId()) == nil })
+	if len(shared) == 0 {
+		return
+	}
+	for workspaceID := range t.scan(makeKey(tablePurgeOrder, encodeNumber(0)), nil) {
+		if slices.ContainsFunc(shared, func(pack *pb.Pack) bool { return t.get(makeKey(tablePackReference, workspaceID, pack.Id)) != nil }) {
+			t.addPurgedCopy(workspaceID, fork)
+		}
+	}
+}
+
+// addPurgedCopy adds fork to the pending purge of a workspace.
+func (t *transaction) addPurgedCopy(workspaceID []byte, fork *pb.WorkspaceRecord) {
+	record := t.getPurge(workspaceID)
+	fork.CopiesPurgedContent, record.Copies = true, append(record.Copies, &pb.WorkspaceCopy{WorkspaceId: fork.Id})
+	t.savePurge(record, 0)
 }
 
 // purgeHiddenBases has the bases whose content only forks can read erased when those release them.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -135,5 +136,34 @@ func TestForkIsErasedIfItCopiesAPurgedBase(t *testing.T) {
 	c.Fork("4", 0, "copy") // It has too many bases, so it copies "4" and "3".
 	finishPurge(t, c, "holder", 0)
 	require.Empty(t, finishPurge(t, c, "3", head).Forks)
+	require.False(t, isSecretStored(t, c))
+}
+
+func TestPurgeListsASiblingThatHidesTheirBase(t *testing.T) {
+	c := statetest.New(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Create("w", "secret="+secret)
+	for _, name := range []string{"a", "hiding", "showing"} {
+		c.Fork("w", 0, name)
+	}
+	c.Commit("hiding", statetest.NewDelta("-secret"))
+	c.Commit("showing", statetest.NewDelta("new=1"))
+	deleteWorkspace(c, "w")
+	c.Advance(2 * time.Hour)
+	require.Equal(t, []string{"hiding"}, finishPurge(t, c, "a", 0).Forks)
+}
+
+func TestPurgeErasesAWorkspaceThatSharesItsPackMeanwhile(t *testing.T) {
+	c := statetest.New(t)
+	packs, err := c.GetView().ListWorkspacePacks(id.Workspace(createWithSecret(c, "w")))
+	require.NoError(t, err)
+	applyPurge(t, c, "w", 3)
+	delta := statetest.NewDelta()
+	for index := range 200 {
+		delta.Changes = append(delta.Changes, statetest.NewDelta(fmt.Sprintf("%03d=content %d", index, index)).Changes...)
+	}
+	delta.Packs = packs
+	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "fork", WorkspaceId: statetest.NewID(), Payload: &pb.Payload{Delta: delta}}))
+	require.Empty(t, finishPurge(t, c, "w", 3).Forks)
 	require.False(t, isSecretStored(t, c))
 }

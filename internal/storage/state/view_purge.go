@@ -210,11 +210,20 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 			}
 		}
 	}
-	if len(heldBefore) > 0 {
+	var hiddenIDs [][]byte
+	if record.BeforeGeneration == allGenerations {
+		hiddenIDs = record.BaseIds
+	}
+	if len(heldBefore)+len(hiddenIDs) > 0 {
 		for _, value := range v.scan(makeKey(tableWorkspace), nil) {
 			fork := decodeRecord[pb.WorkspaceRecord](value)
-			if slices.ContainsFunc(fork.Bases, func(base *pb.BaseReference) bool { return base.Generation < heldBefore[string(base.WorkspaceId)] }) {
-				addName(fork)
+			for index, base := range fork.Bases {
+				// What another fork of a hidden base still shows is not purged content.
+				isHidden := slices.ContainsFunc(hiddenIDs, func(hiddenID []byte) bool { return bytes.Equal(hiddenID, base.WorkspaceId) })
+				if base.Generation < heldBefore[string(base.WorkspaceId)] || isHidden && fork.Status != statusPurging && v.hidesInheritedContent(fork, fork.Head, index) {
+					addName(fork)
+					break
+				}
 			}
 		}
 	}
@@ -229,15 +238,17 @@ func (v *View) hidesPurgedRows(fork *pb.WorkspaceRecord) bool {
 		base := v.getWorkspace(reference.WorkspaceId)
 		return base.GetStatus() == statusHidden || reference.Generation < base.GetPurgedBefore()
 	}
-	if fork.PurgedBefore > fork.Head || !slices.ContainsFunc(fork.Bases, isUnreadable) {
-		return false
-	}
-	rows := v.openRows(fork)
+	return fork.PurgedBefore <= fork.Head && slices.ContainsFunc(fork.Bases, isUnreadable) && v.hidesInheritedContent(fork, fork.PurgedBefore, 0)
+}
+
+// hidesInheritedContent reports whether a generation of fork lacks the content of a file in its base at baseIndex.
+func (v *View) hidesInheritedContent(fork *pb.WorkspaceRecord, generation uint64, baseIndex int) bool {
+	rows, baseRows := v.openRows(fork), v.openRows(&pb.WorkspaceRecord{Bases: fork.Bases[baseIndex:]})
 	defer rows.close()
-	for path := range rows.scanUpperPaths(nil, 1) {
-		own, _ := rows.layerReader.advance(path, fork.PurgedBefore)
-		inherited := rows.findInherited(path).GetEntry().GetChunks()
-		if own.RowRecord != nil && len(inherited) > 0 && !bytes.Equal(inherited, own.GetEntry().GetChunks()) {
+	defer baseRows.close()
+	for path := range rows.scanUpperPaths(nil, 1+baseIndex) {
+		own, _ := rows.advance(path, generation)
+		if inherited := baseRows.findInherited(path).GetEntry().GetChunks(); len(inherited) > 0 && !bytes.Equal(inherited, own.GetEntry().GetChunks()) {
 			return true
 		}
 	}
