@@ -98,7 +98,7 @@ func (l *CommitState) publishDifference(
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return true, err
 	}
-	generation := manifest.Generation(l.record.GetGeneration())
+	generation, sharing := manifest.Generation(l.record.GetGeneration()), l.newCommittedSharing()
 	writes := func(yield func(write) bool) {
 		for _, entry := range manifest.Diff(l.base.Tree(), tree) {
 			if !yield(write{entry: entry}) {
@@ -109,6 +109,7 @@ func (l *CommitState) publishDifference(
 	_, err = retryExpired(func() (isPending bool, err error) {
 		u := l.newUploader(id.New[id.Workspace](), nil)
 		u.owner = l.workspaceID.Bytes()
+		u.sharing, sharing = sharing, nil
 		u.parent, create.WorkspaceId = l.record, u.workspaceID.Bytes()
 		for before, after := range manifest.Diff(l.base.Tree(), tree) {
 			u.addSource(generation, before)

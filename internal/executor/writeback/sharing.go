@@ -14,26 +14,43 @@ import (
 // their chunks are not uploaded again. Apply refuses a pack that was collected meanwhile as expired.
 type packSharing struct {
 	*CommitState
-	// isNew has the chunks that the base may lack.
-	isNew    map[chunk.Hash]bool
+	// isStored selects the chunks that the mount pins.
+	isStored func(chunk.Hash) bool
 	isShared map[string]bool
 	// hasFailed is set once storage could not locate a part, for example because the lease has expired.
 	hasFailed bool
 }
 
 func (l *CommitState) newPackSharing(tree manifest.Tree) *packSharing {
-	s := &packSharing{CommitState: l, isNew: map[chunk.Hash]bool{}, isShared: map[string]bool{}}
+	isNew, committed := map[chunk.Hash]bool{}, l.newCommittedSharing()
 	for before, after := range manifest.Diff(l.base.Tree(), tree) {
 		for _, hash := range after.Chunks {
-			if _, isListed := s.isNew[hash]; !isListed {
-				s.isNew[hash] = true
+			if _, isListed := isNew[hash]; !isListed {
+				isNew[hash] = true
 			}
 		}
 		for _, hash := range before.Chunks {
-			s.isNew[hash] = false
+			isNew[hash] = false
 		}
 	}
-	return s
+	isStored := func(hash chunk.Hash) bool { return !isNew[hash] || committed != nil && committed.isStored(hash) }
+	return &packSharing{CommitState: l, isStored: isStored, isShared: map[string]bool{}}
+}
+
+// newCommittedSharing is for a fork that inherits the base, and shares only what the mount has committed. It returns nil if that would fit inline.
+func (l *CommitState) newCommittedSharing() *packSharing {
+	isCommitted, byteCount := map[chunk.Hash]bool{}, int64(0)
+	for _, saved := range manifest.Diff(l.base.Tree(), l.savedTree) {
+		if !l.saved[saved.Path].diverged {
+			for _, ref := range saved.AllChunks() {
+				isCommitted[ref.Hash], byteCount = true, byteCount+int64(ref.Size)
+			}
+		}
+	}
+	if byteCount <= manifest.MaxInlineBytes {
+		return nil
+	}
+	return &packSharing{CommitState: l, isStored: func(hash chunk.Hash) bool { return isCommitted[hash] }, isShared: map[string]bool{}}
 }
 
 // sharePacks replaces missing chunks of p by the packs that have them. It does nothing on a nil packSharing.
@@ -43,7 +60,7 @@ func (s *packSharing) sharePacks(ctx context.Context, p *part) {
 	}
 	var refs []chunk.Ref
 	for _, m := range p.missing {
-		if ref := m.getRef(); !s.isNew[ref.Hash] {
+		if ref := m.getRef(); s.isStored(ref.Hash) {
 			refs = append(refs, ref)
 		}
 	}
