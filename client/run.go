@@ -194,11 +194,10 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	commitOptions := r.options.Commit
 	commitOptions.provisional = r.result.Executions < r.options.Retries
 	if len(contendedPaths) > 0 {
-		reserveContext, cancel := r.applyTimeout(ctx)
-		defer cancel()
 		start := time.Now()
+		// The wait lasts as long as the earlier reruns, so the timeout of a call does not bound it.
 		// Without a reservation the rerun is still correct, and only more likely to conflict.
-		commitOptions.Reservation, _ = r.client.Reserve(reserveContext, r.workspace, contendedPaths)
+		commitOptions.Reservation, _ = r.client.Reserve(ctx, r.workspace, contendedPaths)
 		r.addTiming("reservation", start)
 		defer commitOptions.Reservation.Release()
 	}

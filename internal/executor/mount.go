@@ -106,7 +106,7 @@ func (s *service) newMountRecord(ctx context.Context, request *pb.MountRequest) 
 		Owner: owner, Creator: creator, CreatorGroups: caller.Groups,
 		TtlNs: request.GetTtlNs(), DiscardsOnExpiry: request.GetDiscardsOnExpiry(), CallId: getCallID(ctx),
 		Labels: request.GetLabels(), RequestKey: request.GetRequestKey(), Backend: s.backend.Name(), MountedNs: time.Now().UnixNano(),
-		MountSocket: socketPath, Cgroup: cgroupPath, SizeLimit: sizeLimit,
+		MountSocket: socketPath, Cgroup: cgroupPath, SizeLimit: sizeLimit, ReservationId: request.GetReservationId(),
 	}, s.store.CheckSpace(0)
 }
 

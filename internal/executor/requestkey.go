@@ -40,7 +40,7 @@ func (s *service) lockMountKey(ctx context.Context, request *pb.MountRequest) (u
 // resolveMountRequest returns request with the directory and the owner of its record, so that two spellings of one request are equal.
 func resolveMountRequest(request *pb.MountRequest, record *pb.LocalMount) *pb.MountRequest {
 	resolved := proto.CloneOf(request)
-	resolved.Directory, resolved.Owner = record.GetDirectory(), record.GetOwner()
+	resolved.Directory, resolved.Owner, resolved.ReservationId = record.GetDirectory(), record.GetOwner(), nil
 	return resolved
 }
 

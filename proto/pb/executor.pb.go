@@ -542,8 +542,10 @@ type MountRequest struct {
 	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	// Mount without the cgroup if the executor cannot use it.
 	IsCgroupOptional bool `protobuf:"varint,41,opt,name=is_cgroup_optional,json=isCgroupOptional,proto3" json:"is_cgroup_optional,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The reservation of the rerun that uses the mount. No commit of the mount waits for it.
+	ReservationId []byte `protobuf:"bytes,70,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MountRequest) Reset() {
@@ -679,6 +681,13 @@ func (x *MountRequest) GetIsCgroupOptional() bool {
 		return x.IsCgroupOptional
 	}
 	return false
+}
+
+func (x *MountRequest) GetReservationId() []byte {
+	if x != nil {
+		return x.ReservationId
+	}
+	return nil
 }
 
 type MountInfo struct {
@@ -3353,7 +3362,7 @@ const file_executor_proto_rawDesc = "" +
 	"\x0edifferent_path\x18\x02 \x01(\fR\rdifferentPath\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xc9\x04\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xf0\x04\n" +
 	"\fMountRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\fR\tdirectory\x12\x1e\n" +
@@ -3376,7 +3385,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x06ttl_ns\x183 \x01(\x03R\x05ttlNs\x12,\n" +
 	"\x12discards_on_expiry\x184 \x01(\bR\x10discardsOnExpiry\x12\x16\n" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12,\n" +
-	"\x12is_cgroup_optional\x18) \x01(\bR\x10isCgroupOptional\x1a9\n" +
+	"\x12is_cgroup_optional\x18) \x01(\bR\x10isCgroupOptional\x12%\n" +
+	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x05\n" +

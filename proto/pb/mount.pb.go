@@ -68,7 +68,9 @@ type LocalMount struct {
 	// The Snapws-Request-Id header of the call that made the mount.
 	CallId string `protobuf:"bytes,55,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// The directory of the run's cgroup, or empty.
-	Cgroup        []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	// As in MountRequest.
+	ReservationId []byte `protobuf:"bytes,70,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +318,13 @@ func (x *LocalMount) GetCallId() string {
 func (x *LocalMount) GetCgroup() []byte {
 	if x != nil {
 		return x.Cgroup
+	}
+	return nil
+}
+
+func (x *LocalMount) GetReservationId() []byte {
+	if x != nil {
+		return x.ReservationId
 	}
 	return nil
 }
@@ -1007,7 +1016,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xe4\b\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\x8b\t\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1050,7 +1059,8 @@ const file_mount_proto_rawDesc = "" +
 	"isResuming\x12)\n" +
 	"\x10inherited_damage\x186 \x01(\tR\x0finheritedDamage\x12\x17\n" +
 	"\acall_id\x187 \x01(\tR\x06callId\x12\x16\n" +
-	"\x06cgroup\x18( \x01(\fR\x06cgroup\x1a9\n" +
+	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12%\n" +
+	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x02\n" +

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -75,4 +76,30 @@ func TestRestoreEndsBesideStagedCommits(t *testing.T) {
 	isDone.Store(true)
 	require.NoError(t, errors.Join(err, group.Wait()))
 	require.Len(t, w.mountWith(0, client.MountOptions{Generation: restored}).readFiles(), 6520)
+}
+
+func TestTimeoutOfACallDoesNotEndTheWaitOfARerun(t *testing.T) {
+	t.Parallel()
+	const timeout = 30 * time.Second
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w := newWorkspace(t, cluster, "touch hot")
+	var isReleased atomic.Bool
+	var group errgroup.Group
+	options := client.RunOptions{Retries: 1, Timeout: timeout, ScratchDirectory: cluster.NewDirectory()}
+	_, err := w.getClient(0).Run(t.Context(), w.name, options, func(ctx context.Context, mount client.Mount) error {
+		if runShell(t, mount.Path, "echo 1 > hot"); mount.Generation > 1 {
+			require.True(t, isReleased.Load(), "the rerun started without its reservation")
+			return nil
+		}
+		w.change("echo 0 > hot")
+		held, err := w.getClient(1).Reserve(ctx, w.name, []string{"hot"})
+		group.Go(func() error {
+			time.Sleep(timeout + 5*time.Second)
+			isReleased.Store(true)
+			held.Release()
+			return nil
+		})
+		return err
+	})
+	require.NoError(t, errors.Join(err, group.Wait()))
 }

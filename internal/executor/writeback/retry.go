@@ -122,7 +122,7 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 	request := l.newEntriesRequest(paths[:reservedCount])
 	request.MaxInlineBytes = maxHeadInlineBytes
 	appended := l.findAppend()
-	reservation, entries, err := l.Reserve(ctx, &pb.ReserveRequest{Read: request, Append: appended})
+	reservation, entries, err := l.Reserve(ctx, &pb.ReserveRequest{Read: request, Append: appended, HeldReservationId: l.record.GetReservationId()})
 	if err != nil {
 		return nil, err
 	}

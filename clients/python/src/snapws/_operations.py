@@ -214,6 +214,7 @@ def mount(
     checkpoint: str = "",
     ttl: Duration | None = None,
     on_expiry: Expiry = "checkpoint",
+    reservation: Reservation | None = None,
     request_id: str = "",
 ) -> Operation[results.MountInfo]:
     """Mount a private snapshot of a generation (0 for the newest).
@@ -227,6 +228,7 @@ def mount(
     checkpoint is the ID of one to resume. The mount has its generation and its uncommitted changes.
     ttl ends the mount once it has not been renewed for that long and is unused, and on_expiry says what becomes
     of its changes. A with block renews it, and makes it an hour by default. 0 is none.
+    reservation is that of the rerun that uses the mount. No commit of the mount waits for it.
     A cancelled call removes its mount, or else names it in the exception's kept_path.
     """
     if on_expiry not in get_args(Expiry):
@@ -243,6 +245,7 @@ def mount(
         "readOnly": read_only,
         "lazy": lazy,
         "sizeLimit": size_limit,
+        "reservationId": reservation.reservation_id if reservation else "",
         "owner": owner and {"uid": owner[0], "gid": owner[1]},
         "labels": dict(labels or {}),
         "mountSocket": "" if mount_socket is None else _encode_directory(mount_socket),

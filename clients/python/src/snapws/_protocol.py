@@ -86,7 +86,9 @@ class Shielded:
 
 @dataclass(frozen=True)
 class RestartTimeout:
-    """Give the following calls the client's whole timeout again."""
+    """Give the following calls the client's whole timeout again, or none."""
+
+    is_unlimited: bool = False
 
 
 @dataclass(frozen=True)
@@ -178,7 +180,7 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
             if isinstance(step, Call):
                 outcome = yield from _Exchange(settings, step, deadline).run()
             elif isinstance(step, RestartTimeout):
-                deadline = time.monotonic() + settings.timeout
+                deadline = math.inf if step.is_unlimited else time.monotonic() + settings.timeout
             elif isinstance(step, ReadSettings):
                 outcome = settings
             elif isinstance(step, Shielded):

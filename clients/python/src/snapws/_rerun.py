@@ -55,7 +55,7 @@ def run(
     scratch_directory: StrPath | None = None,
     discard_on_failure: bool = False,
 ) -> Operation[RunResult]:
-    """Mount workspace, call work, commit unless it raises, and unmount. The timeout bounds each call, and not work.
+    """Mount workspace, call work, commit unless it raises, and unmount. The timeout bounds each mount and commit.
 
     After a conflict, up to retries times, reserve the conflicting paths and call work on a new snapshot.
     Unsaved work is discarded only when a later execution supersedes it: the exception names the mount that is kept.
@@ -133,15 +133,16 @@ class _Run:
         if self._contended_paths:
             # Without a reservation the rerun is still correct, and only more likely to conflict.
             with self._measure("reservation"), contextlib.suppress(errors.SnapwsError):
-                reserve = operations.reserve(self._workspace, sorted(self._contended_paths))
-                return stack.enter_context((yield from _restart_timeout(reserve)))
+                yield RestartTimeout(is_unlimited=True)  # The wait lasts as long as the earlier reruns.
+                reservation = yield from operations.reserve(self._workspace, sorted(self._contended_paths))
+                return stack.enter_context(reservation)
         return None
 
     def execute(self, reservation: Reservation | None, *, is_last: bool) -> Operation[RunResult | None]:
         """Make one execution, and return None if another must follow."""
         path = self._scratch_directory / f"snapws-run-{os.urandom(8).hex()}"
         with self._measure("mount"):
-            mount = yield from self._mount(path)
+            mount = yield from self._mount(path, reservation)
         path = mount.path
         self.execution_count += 1
         is_committing = False
@@ -227,9 +228,10 @@ class _Run:
         for path in self._left_paths:
             error.add_note(f"the mount at {str(path)!r} could not be removed")
 
-    def _mount(self, path: Path) -> Operation[MountInfo]:
+    def _mount(self, path: Path, reservation: Reservation | None) -> Operation[MountInfo]:
         try:
-            return (yield from _restart_timeout(operations.mount(self._workspace, path, **self._mount_options)))
+            mount = operations.mount(self._workspace, path, reservation=reservation, **self._mount_options)
+            return (yield from _restart_timeout(mount))
         except errors.OutcomeUnknownError as error:
             # The work has not started, so no commit is in doubt.
             if (yield from _try_unmount(path)):
