@@ -81,7 +81,7 @@ func (w *writer) showGitIndexes(ctx context.Context, root int, tree manifest.Tre
 		} else if isCurrent {
 			continue
 		}
-		oldestNanos := int64(math.MaxInt64)
+		oldestNanos, newestSecond := int64(math.MaxInt64), second
 		shown, err := source.ConvertToShown(ctx, index, func(file manifest.Entry) (gitindex.Stat, bool) {
 			var stat unix.Stat_t
 			err := unix.Fstatat(root, file.Path, &stat, unix.AT_SYMLINK_NOFOLLOW)
@@ -89,14 +89,19 @@ func (w *writer) showGitIndexes(ctx context.Context, root int, tree manifest.Tre
 			if version.changedNanos >= second.UnixNano() {
 				oldestNanos = min(oldestNanos, version.modifiedNanos)
 			}
+			if changed := time.Unix(0, version.changedNanos).Truncate(time.Second); changed.After(newestSecond) {
+				newestSecond = changed // A fine-grained change time can lead the coarse clock.
+			}
 			return gitindex.Stat{ChangedNanos: version.changedNanos, ModifiedNanos: version.modifiedNanos, Inode: stat.Ino, UID: stat.Uid, GID: stat.Gid}, err == nil
 		})
 		if err != nil {
 			return err
 		}
 		// Git takes an index time of zero seconds for unknown.
-		if oldestNanos != math.MaxInt64 && (time.Until(second.Add(time.Second)) <= maxDelay || oldestNanos < int64(time.Second)) {
-			waitForNewerChangeTime(second.UnixNano(), false)
+		if oldestNanos != math.MaxInt64 && (time.Until(newestSecond.Add(time.Second)) <= maxDelay || oldestNanos < int64(time.Second)) {
+			waitForNewerChangeTime(newestSecond.UnixNano(), false)
+		}
+		if GetFileClock() >= newestSecond.Add(time.Second).UnixNano() {
 			oldestNanos = math.MaxInt64
 		}
 		if err := overwriteFile(root, index.WithTime(min(oldestNanos, GetFileClock())), shown.Data); err != nil {
