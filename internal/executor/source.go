@@ -66,10 +66,10 @@ func (s *service) readGeneration(ctx context.Context, workspace string, generati
 }
 
 // findDifferentPath returns the first path that differs in more than its modification time, or "".
-// captured has Git's indexes as Git wrote them, which is how the first release saved them.
+// captured has the lock files, and Git's indexes as Git wrote them, which is how the first release saved them.
 func findDifferentPath(saved, source, captured manifest.Tree) string {
 	for before, after := range manifest.Diff(saved, source) {
-		if !before.HasSameContent(after) && (!after.Exists() || !before.HasSameContent(captured.Get(after.Path))) {
+		if !before.HasSameContent(after) && !before.HasSameContent(captured.Get(after.Path)) {
 			return after.Path
 		}
 	}

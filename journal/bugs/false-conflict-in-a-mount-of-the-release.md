@@ -4,6 +4,7 @@
 
 **Cause.** That release saved no directory IDs. A missing ID stood for the base's directory, so `e` counted as deleted and created again.
 
-**Fix.** A directory that such a mount committed without an ID never counts as replaced, as in that release. **Cost.** Until its rebase, that mount merges a real replacement of the directory path by path.
+**Fix.** A directory that such a mount committed without an ID never counts as replaced, as in that release. The first attempt missed a directory that was deleted and created again, whose commit has only its children.
+**Cost.** Until its rebase, that mount merges a real replacement of the directory path by path.
 
 **Test.** `TestDirectoryThatTheReleaseSavedIsNotReplaced` in `test/upgrade`.

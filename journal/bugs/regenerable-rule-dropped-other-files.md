@@ -9,7 +9,10 @@
 | After storage omitted a new `__pycache__`, a rebase conflicted on the next file in it. | Omitted paths count as saved, so the head seemed to have deleted them. | The rebase drops such a change, and lists it. |
 | After storage omitted the replacement of a directory by a file, deleting that file made every commit `invalid_argument`. | Storage still had the directory's children. | The commit repeats their omitted deletions. |
 
-**Rejected.** Restoring the omitted directory in the rebase. Its `CACHEDIR.TAG` was omitted too, so its files would then be saved as sources.
+**First attempt.** A second test of the fix, by the same tester, found that it let a plain rebase drop a new SQLite file in an omitted directory, because the merger knew groups only by name.
+It also missed moves of atomic groups, moves onto an existing output, a rebase after the move, and `commit --path` of the target alone. All five are now handled, and such a file restores its omitted directories.
+
+**Rejected.** Restoring the omitted directory for every file in the rebase. Its `CACHEDIR.TAG` was omitted too, so its files would then be saved as sources.
 
 **Cost.** A commit that deletes a file and adds regenerable ones compares their first chunks, as under exclude rules. Not measured.
 A moved file that was also rewritten by more than half is recognized only where the backend knows its inode.

@@ -13,7 +13,7 @@ func TestChoicesLoseNothingUnnamed(t *testing.T) {
 	runInParallel(t, map[string]func(*testing.T, *testcluster.Cluster){
 		"ours below a file": testOursBelowUpstreamFile, "theirs below a file": testTheirsBelowOwnFile,
 		"empty path": testEmptyPathIsRefused, "merge beside a group": testMergeBesideChosenGroup,
-		"path below a new link": testSelectedPathBelowNewLink,
+		"path below a new link": testSelectedPathBelowNewLink, "siblings in a deleted directory": testSiblingsInDeletedDirectory,
 	})
 }
 
@@ -64,4 +64,13 @@ func testSelectedPathBelowNewLink(t *testing.T, cluster *testcluster.Cluster) {
 	r := w.mount(0, "mv memory store; ln -s store memory; echo 2 >> memory/notes")
 	r.failCommit(client.CommitOptions{Paths: []string{"memory/notes"}}, client.ErrInvalidArgument)
 	require.Equal(t, files{"memory/notes": "1\n"}, w.readHead())
+}
+
+func testSiblingsInDeletedDirectory(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "mkdir d")
+	r := w.mount(0, "echo own | tee d/a d/m d/z")
+	w.change("rmdir d")
+	require.Equal(t, []string{"d/a", "d/z"}, listConflictPaths(r.failRebase(chooseOurs("d/m"))))
+	r.rebase(client.RebaseOptions{Ours: []string{"d/m"}, Theirs: []string{"d"}})
+	require.Equal(t, files{"d/m": "own\n"}, r.readFiles())
 }

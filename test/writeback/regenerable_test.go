@@ -15,6 +15,7 @@ func TestOnlyOutputsAreOmitted(t *testing.T) {
 		"moved source": testSourceMovedToRegenerablePath, "moved source in a merge": testMovedSourceInDeletedDirectory,
 		"rebase after an omission": testRebaseAfterOmission, "put": testPutOfRegenerablePath,
 		"deletion after an omitted replacement": testDeletionAfterOmittedReplacement,
+		"other moves":                           testOtherMovesToRegenerablePaths, "database in an omitted directory": testDatabaseInOmittedDirectory,
 	})
 }
 
@@ -72,4 +73,35 @@ func testDeletionAfterOmittedReplacement(t *testing.T, cluster *testcluster.Clus
 	r.commit(plain)
 	r.execute("rm build/app; echo 3 > source").commit(plain)
 	require.Equal(t, files{"build/": "", "other": "1\n", "source": "3\n"}, w.readHead())
+}
+
+func testOtherMovesToRegenerablePaths(t *testing.T, cluster *testcluster.Cluster) {
+	const original = "1\n2\n3\n"
+	for _, c := range []struct {
+		script, path, expected string
+		step                   func(*run)
+	}{
+		{"mv index build/old", "build/old/a", "a\n", func(*run) {}},
+		{"echo 4 >> results; mv results build/results", "build/results", original + "4\n", func(*run) {}},
+		{"mv results build/new", "build/new", original, func(r *run) { r.commit(client.CommitOptions{Paths: []string{"build"}}) }},
+		{"mv results build/new", "build/new", "rewritten\n", func(r *run) { r.rebase(client.RebaseOptions{}); r.execute("echo rewritten > build/new") }},
+	} {
+		w := newWorkspace(t, cluster, "mkdir index build; echo a > index/a; seq 3 > results; echo old > build/results")
+		r := w.setRules(client.PathRules{Regenerable: []string{"build/"}, Atomic: []string{"index/"}}).mount(0, c.script)
+		w.change("echo 1 > other")
+		c.step(r)
+		w.change("echo 2 > other")
+		r.commit(plain)
+		require.Equal(t, c.expected, w.readHead()[c.path], c.script)
+	}
+}
+
+func testDatabaseInOmittedDirectory(t *testing.T, cluster *testcluster.Cluster) {
+	w := newWorkspace(t, cluster, "").setRules(regenerableBuild)
+	r := w.mount(0, "mkdir build; echo 1 | tee source build/a")
+	w.change("echo 1 > other")
+	r.commit(plain)
+	r.execute("cd build; " + createHistoryDatabase).rebase(client.RebaseOptions{})
+	r.commit(plain)
+	require.Contains(t, w.readHead(), "build/History")
 }

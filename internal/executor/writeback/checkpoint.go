@@ -132,7 +132,9 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	if err := l.addChangeSet(ctx, savedPaths, changes); err != nil {
 		return nil, err
 	}
-	l.markRetainedPaths(savedPaths, changes)
+	if err := l.markRetainedPaths(ctx, capture, changes, savedPaths); err != nil {
+		return nil, err
+	}
 	description := &pb.CheckpointDescription{Rules: l.record.GetWorkspace().GetRules(), State: l.state, Directories: l.locateDirectories(capture, savedPaths)}
 	for _, path := range sortKeys(savedPaths) {
 		description.SavedPaths = append(description.SavedPaths, savedPaths[path])

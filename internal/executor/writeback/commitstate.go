@@ -58,8 +58,8 @@ type CommitState struct {
 	isRequestUnstored bool
 	// isRebasingLive is set while a live rebase is planned.
 	isRebasingLive bool
-	// isMovedSource is the result of findRegenerableMoves for the commit or rebase that is being planned.
-	isMovedSource map[string]bool
+	// isRequiredOutput is the result of findRequiredOutputs for the commit or rebase that is being planned.
+	isRequiredOutput map[string]bool
 
 	// mayLackChangeSets is set from a restart until recoverChangeSets succeeds.
 	mayLackChangeSets bool

@@ -106,6 +106,8 @@ type merger struct {
 	skipped     []*pb.SkippedPath
 	// droppedRefreshes has the Git indexes whose entries are unchanged here, and which upstream wrote.
 	droppedRefreshes []string
+	// isRecreated has the directories that resolveMissingParent restored for one path, which decides nothing for its siblings.
+	isRecreated map[string]bool
 	// unresolved gives the reason for each remaining conflict.
 	unresolved map[string]string
 	// isDeletedTwice has the files of mergeChange that both sides deleted. getMoveSources fills moveSources.
@@ -115,7 +117,7 @@ type merger struct {
 
 func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readTheirs func(context.Context, manifest.Entry) ([]byte, error)) *merger {
 	return &merger{
-		contentCache: c, mode: mode, head: head, readTheirs: readTheirs, isDeletedTwice: map[string]bool{},
+		contentCache: c, mode: mode, head: head, readTheirs: readTheirs, isDeletedTwice: map[string]bool{}, isRecreated: map[string]bool{},
 		choices: map[string]side{}, entries: map[string]manifest.Entry{}, merged: map[string][]byte{}, unresolved: map[string]string{},
 	}
 }
@@ -138,7 +140,7 @@ func (m *merger) getResult(path string) manifest.Entry {
 
 // isRegenerable reports whether upstream's version of path wins without a conflict.
 func (m *merger) isRegenerable(path string) bool {
-	return !m.isMovedSource[path] && (m.mode != pb.MergeMode_MERGE_MODE_NONE || m.wasOmitted(path)) && m.isRegenerableIn(path, m.capture.Tree, m.head)
+	return !m.isRequiredOutput[path] && (m.mode != pb.MergeMode_MERGE_MODE_NONE || m.wasOmitted(path)) && m.isRegenerableIn(path, m.capture.Tree, m.head)
 }
 
 // wasOmitted reports whether storage left a regenerable path, or a directory above it, out of an earlier commit of the mount.
@@ -252,8 +254,8 @@ func (m *merger) mergeStructure() {
 		}
 		parent, _ := manifest.SplitPath(path)
 		hasParent := parent == "" || m.getResult(parent).Kind == manifest.Directory
-		if entry.Exists() && !hasParent {
-			m.resolveMissingParent(path)
+		if entry.Exists() && (!hasParent || m.isRecreated[parent] && !m.isRecreated[path]) {
+			m.resolveMissingParent(path, parent)
 		} else if hasParent && entry.Kind != manifest.Directory {
 			for descendant := range m.head.Descendants(path) {
 				if m.getResult(descendant.Path).Exists() {
@@ -265,16 +267,16 @@ func (m *merger) mergeStructure() {
 }
 
 // resolveMissingParent handles an entry whose directory upstream deleted or replaced.
-func (m *merger) resolveMissingParent(path string) {
+func (m *merger) resolveMissingParent(path, parent string) {
 	switch choice := m.getChoice(path); {
-	case choice == ours:
+	case choice == ours, choice == neither && m.isRequiredOutput[path] && m.wasOmitted(parent):
 		for ancestor := range manifest.Ancestors(path) {
 			if result := m.getResult(ancestor); ancestor == "" || result.Kind == manifest.Directory {
 				continue
 			} else if result.Exists() && m.getChoice(ancestor) != ours {
 				m.unresolved[ancestor] = "a directory here and a file or link upstream; --ours for a path below it needs --ours for it too"
 			} else {
-				m.entries[ancestor] = m.capture.Tree.Get(ancestor)
+				m.entries[ancestor], m.isRecreated[ancestor] = m.capture.Tree.Get(ancestor), true
 			}
 		}
 	case choice == theirs:

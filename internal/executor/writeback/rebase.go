@@ -37,7 +37,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err := l.checkBase(changes); err != nil {
 		return nil, err
 	}
-	if l.isMovedSource, err = l.findRegenerableMoves(ctx, capture, changes); err != nil {
+	if l.isRequiredOutput, err = l.findRequiredOutputs(ctx, capture, changes); err != nil {
 		return nil, err
 	}
 	contents := l.newContentCache(capture)

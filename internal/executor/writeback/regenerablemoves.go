@@ -8,21 +8,32 @@ import (
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-// findRegenerableMoves returns the regenerable paths to which the run moved other saved files.
-// No tool can make those again, so they never yield to another commit: that would save only the deletion.
+// findRequiredOutputs returns the changed files that never yield to another commit, even if they are regenerable:
+// the members of atomic groups, the retained paths, and the targets of moves, for which only the deletion would be saved.
+func (l *CommitState) findRequiredOutputs(ctx context.Context, capture *snapshot.Capture, changes changeList) (map[string]bool, error) {
+	isRequired, err := l.findRegenerableMoves(ctx, capture, changes)
+	for c := range changes.all() {
+		if c.after.Exists() && c.after.Kind != manifest.Directory && (c.group != nil || l.isRetained(c.after.Path)) {
+			isRequired[c.after.Path] = true
+		}
+	}
+	return isRequired, err
+}
+
+// findRegenerableMoves returns the regenerable paths to which the run moved other saved files. No tool can make those again.
 func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapshot.Capture, changes changeList) (map[string]bool, error) {
 	missing := map[manifest.Digest][]manifest.Entry{}
 	for c := range changes.all() {
 		isDeleted := c.before.Exists() && c.before.Kind != manifest.Directory && c.after.Kind != c.before.Kind
-		if isDeleted && c.group == nil && !l.isRegenerableIn(c.before.Path, l.savedTree) {
+		if isDeleted && !l.isRegenerableIn(c.before.Path, l.savedTree) {
 			missing[digestData(c.before)] = append(missing[digestData(c.before)], c.before)
 		}
 	}
-	if len(missing) == 0 {
-		return nil, nil
-	}
 	isMoved, isFound := map[string]bool{}, map[manifest.Digest]bool{}
-	var targets []manifest.Entry
+	if len(missing) == 0 {
+		return isMoved, nil
+	}
+	var targets, overwritten []manifest.Entry
 	for c := range changes.all() {
 		if !c.after.Exists() || c.after.Kind == manifest.Directory {
 			continue
@@ -36,6 +47,8 @@ func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapsho
 			isMoved[c.after.Path], isFound[digest] = isRegenerable, true
 		} else if isRegenerable && c.after.Kind == manifest.File && !c.before.Exists() {
 			targets = append(targets, c.after)
+		} else if isRegenerable && c.after.Kind == manifest.File {
+			overwritten = append(overwritten, c.after) // Its inode says nothing, because an edited output is copied up too.
 		}
 	}
 	var sources []manifest.Entry
@@ -44,11 +57,15 @@ func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapsho
 			sources = append(sources, entries...)
 		}
 	}
-	if len(sources) == 0 || len(targets) == 0 {
+	if len(sources) == 0 {
 		return isMoved, nil
 	}
-	edited, err := l.findEditedMoves(ctx, capture, sources, targets)
-	for _, path := range edited {
+	edited, err := l.findEditedMoves(ctx, capture, slices.Clone(sources), targets)
+	if err != nil {
+		return isMoved, err
+	}
+	similar, err := l.findSimilarFiles(ctx, capture, slices.DeleteFunc(sources, func(source manifest.Entry) bool { return source.Size == 0 }), overwritten)
+	for _, path := range slices.Concat(edited, similar) {
 		isMoved[path] = true
 	}
 	return isMoved, err

@@ -26,7 +26,17 @@ func (l *CommitState) getSavedDirectoryID(path string) snapshot.DirectoryID {
 
 // lacksDirectoryID reports whether the mount committed path under the release that saved no IDs, so that no replacement of it can be told.
 func (l *CommitState) lacksDirectoryID(path string) bool {
-	return len(l.record.GetKeyedDigest()) == 0 && l.saved[path].baseGeneration != 0 && l.saved[path].directoryID == 0
+	if len(l.record.GetKeyedDigest()) > 0 || l.saved[path].directoryID != 0 {
+		return false
+	}
+	// The commit of a directory that was deleted and created again has only its children.
+	areChildrenSaved := false
+	for child := range l.base.Tree().Children(path) {
+		if areChildrenSaved = l.saved[child.Path].baseGeneration != 0; !areChildrenSaved {
+			break
+		}
+	}
+	return areChildrenSaved || l.saved[path].baseGeneration != 0
 }
 
 // listChangedDirectories returns, in path order, the directories of tree at or above the changes that isIncluded accepts.

@@ -9,8 +9,8 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// A path is retained if an exclude rule covers it and a commit saves it all the same, as after a move. A rebase and a resume
-// give every changed file a new inode, which erases the evidence of a move, so they record the verdict until the path is saved.
+// A path is retained if an exclude or regenerable rule covers it and a commit saves it all the same, as after a move.
+// A rebase and a resume give every changed file a new inode, which erases the evidence of a move, so they record the verdict until the path is saved.
 
 // retainedID is the directory ID of the absent saved entry of a retained path.
 const retainedID = 2
@@ -19,21 +19,17 @@ func (l *CommitState) isRetained(path string) bool { return l.saved[path].direct
 
 // findRetainedPaths returns the retained paths among changes, which may include excluded ones.
 func (l *CommitState) findRetainedPaths(ctx context.Context, capture *snapshot.Capture, changes changeList) (map[string]bool, error) {
-	if !l.rules.HasExcludeRules() {
-		return nil, nil
-	}
 	savable, _, err := l.removeExcluded(ctx, capture, slices.Clone(changes))
-	return l.selectRetainedPaths(savable), err
-}
-
-func (l *CommitState) selectRetainedPaths(savable changeList) map[string]bool {
-	isRetained := map[string]bool{}
+	if err != nil {
+		return nil, err
+	}
+	isRetained, err := l.findRegenerableMoves(ctx, capture, savable)
 	for c := range savable.all() {
-		if c.after.Exists() && l.rules.IsExcluded(c.after.Path, c.after.Kind == manifest.Directory) {
-			isRetained[c.after.Path] = true
+		if path := c.after.Path; c.after.Exists() && (l.isRetained(path) || l.rules.IsExcluded(path, c.after.Kind == manifest.Directory)) {
+			isRetained[path] = true
 		}
 	}
-	return isRetained
+	return isRetained, err
 }
 
 // listRetainedPaths returns the records of the retained paths that are new in the rebased mount of l.
@@ -46,11 +42,13 @@ func (l *CommitState) listRetainedPaths(plan *RebasePlan) (savedPaths []*pb.Save
 	return savedPaths
 }
 
-// markRetainedPaths records the new retained paths among savable in the saved paths of a checkpoint.
-func (l *CommitState) markRetainedPaths(savedPaths map[string]*pb.SavedPath, savable changeList) {
-	for path := range l.selectRetainedPaths(savable) {
-		if !l.savedTree.Get(path).Exists() {
+// markRetainedPaths records the new retained paths among changes in the saved paths of a checkpoint.
+func (l *CommitState) markRetainedPaths(ctx context.Context, capture *snapshot.Capture, changes changeList, savedPaths map[string]*pb.SavedPath) error {
+	paths, err := l.findRetainedPaths(ctx, capture, changes)
+	for path, isRetained := range paths {
+		if isRetained && !l.savedTree.Get(path).Exists() {
 			l.getSavedMessage(savedPaths, path).DirectoryId = retainedID
 		}
 	}
+	return err
 }

@@ -73,7 +73,7 @@ func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
 
 // planTimes fills c.times from the complete list of changes.
 func (c *commit) planTimes(ctx context.Context) (err error) {
-	if c.isMovedSource, err = c.findRegenerableMoves(ctx, c.capture, c.changes); err != nil {
+	if c.isRequiredOutput, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
 		return err
 	}
 	touches := c.findTouches(ctx, c.capture)
@@ -118,8 +118,9 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 		}
 		role := roleNone
 		if change.after.Kind != manifest.Directory {
-			// The caller of a put has no other copy.
-			role = classifier.classifyFile(ctx, change.after, change.group != nil || c.isMovedSource[change.after.Path] || c.isTransient)
+			// The caller of a put has no other copy, and a file that commit --path names may be the target of an unselected move.
+			isRequired := c.isRequiredOutput[change.after.Path] || c.isTransient || c.isNamedOutput(classifier, change.after)
+			role = classifier.classifyFile(ctx, change.after, isRequired)
 		} else if change.group == nil && classifier.findRegenerableRoot(change.after) != "" {
 			role = roleRegenerable
 		}
@@ -143,6 +144,15 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 		}
 	}
 	return hasOutputs
+}
+
+// isNamedOutput reports whether the commit selects a regenerable entry by a path that is regenerable itself.
+func (c *commit) isNamedOutput(classifier *buildClassifier, entry manifest.Entry) bool {
+	if c.capture.Selection == nil {
+		return false
+	}
+	parent, _ := manifest.SplitPath(classifier.findRegenerableRoot(entry))
+	return !c.capture.Selection.Contains(parent)
 }
 
 // rankTimes lets storage advance the commit's sources without making its own outputs stale.
