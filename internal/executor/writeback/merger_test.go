@@ -80,7 +80,7 @@ func TestMergeDecisions(t *testing.T) {
 		"two modes":                 {text, neither, "echo 1 > a", "chmod 700 a", "chmod 750 a", mergeOutcome{unresolved: "a"}},
 		"deleted and edited":        {text, neither, "echo 1 > a", "rm a", "echo 2 > a", mergeOutcome{unresolved: "a"}},
 		"different moves":           {text, neither, "echo 1 > a", "mv a b", "mv a c", mergeOutcome{unresolved: "a"}},
-		"ours of different moves":   {none, ours, "echo 1 > a", "mv a b", "mv a c", mergeOutcome{written: "-a b -c"}},
+		"ours of different moves":   {none, ours, "echo 1 > a; touch -d @1000000000 a", "mv a b", "mv a c", mergeOutcome{written: "-a b -c"}},
 		"added to a deleted":        {text, neither, "mkdir d", "echo 1 > d/a", "rmdir d", mergeOutcome{unresolved: "d/a"}},
 		"ours restores a directory": {none, ours, "mkdir d", "echo 1 > d/a", "rmdir d", mergeOutcome{written: "d d/a"}},
 		"theirs keeps a directory":  {none, theirs, "mkdir d; echo 1 > d/a", "rm -r d", "echo 2 > d/b", mergeOutcome{written: "-d/a"}},

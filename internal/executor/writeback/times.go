@@ -119,7 +119,7 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 		role := roleNone
 		if change.after.Kind != manifest.Directory {
 			// The caller of a put has no other copy, and a file that commit --path names may be the target of an unselected move.
-			isRequired := c.isRequiredOutput[change.after.Path] || c.isTransient || c.isNamedOutput(classifier, change.after)
+			isRequired := change.group != nil || c.isRequiredOutput[change.after.Path] || c.isTransient || c.isNamedOutput(classifier, change.after)
 			role = classifier.classifyFile(ctx, change.after, isRequired)
 		} else if change.group == nil && classifier.findRegenerableRoot(change.after) != "" {
 			role = roleRegenerable
