@@ -47,7 +47,7 @@ With --checkpoint, exit 0 means that every mount with changes can be resumed els
 				case <-ctx.Done():
 					err = apierror.New(apierror.Busy, "the executor is draining, and still has %d mount(s)", report.MountCount)
 				case <-time.After(drainPollInterval):
-					report.MountCount, err = executor.SetDraining(ctx, true)
+					report.MountCount, err = executor.PollDrain(ctx)
 				}
 			}
 			return a.printDrain(report, err)

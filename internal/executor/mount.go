@@ -365,8 +365,12 @@ func (s *service) SetDraining(ctx context.Context, request *pb.SetDrainingReques
 	if err := checkMayDrain(ctx); err != nil {
 		return nil, err
 	}
-	s.mounts.isDraining.Store(request.GetDraining())
-	s.fetcher.SetDraining(ctx, request.GetDraining())
+	if !request.GetIsPoll() {
+		s.mounts.isDraining.Store(request.GetDraining())
+		s.fetcher.SetDraining(ctx, request.GetDraining())
+	} else if !s.mounts.isDraining.Load() {
+		return nil, apierror.New(apierror.NotFound, "the drain has ended: it was cancelled, or the executor restarted")
+	}
 	return &pb.SetDrainingResponse{MountCount: uint32(len(s.mounts.list()))}, nil
 }
 

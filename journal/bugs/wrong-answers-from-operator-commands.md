@@ -1,8 +1,8 @@
-# Operator commands answer wrongly
+# A running `drain --wait` undid `drain --cancel`
 
-- **Status:** open.
-- **Found by:** an independent tester (a model), at 1e12859.
-- **Symptom:** `drain --cancel` exits 0 and a running `drain --wait` undoes it. `doctor` on a storage node fails after any removal. `dev down` omits a dead executor's unsaved mounts. `cluster issue` with a member's address drops that member from the CA's list.
-- **Cause:** `drain --wait` polls with `SetDraining(true)`; `doctor` reads a stale `members.json`; `unmountSaved` ignores the error of `ListMounts`; `RegisterMember` replaces by address.
-- **Suggested fix:** Poll with a read; read the known configuration; start the dead executor for the shutdown; refuse an address that is in use.
-- **Test:** `TestDrainWaitUndoesDrainCancel` in `test/knownbugs`, as an expected failure.
+- **Found by:** an independent tester (a model), in the first release.
+- **Symptom:** `drain --cancel` exited 0, and within 250 ms new mounts were refused again.
+- **Cause:** The command line and the Python clients polled with `SetDraining(true)`.
+- **Fix:** A poll changes nothing, and fails with `not_found` once the drain has ended.
+- **Cost:** A wait no longer drains an executor again after its restart.
+- **Tests:** `TestDrainCancelEndsDrainWait`.

@@ -2410,8 +2410,10 @@ func (x *ListProtectedPathsResponse) GetSockets() [][]byte {
 }
 
 type SetDrainingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Draining      bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Draining bool                   `protobuf:"varint,1,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Change nothing, and fail with not_found unless the executor is draining. The first release ignores it.
+	IsPoll        bool `protobuf:"varint,2,opt,name=is_poll,json=isPoll,proto3" json:"is_poll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2449,6 +2451,13 @@ func (*SetDrainingRequest) Descriptor() ([]byte, []int) {
 func (x *SetDrainingRequest) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *SetDrainingRequest) GetIsPoll() bool {
+	if x != nil {
+		return x.IsPoll
 	}
 	return false
 }
@@ -3548,9 +3557,10 @@ const file_executor_proto_rawDesc = "" +
 	"\x19ListProtectedPathsRequest\"X\n" +
 	"\x1aListProtectedPathsResponse\x12 \n" +
 	"\vdirectories\x18\x01 \x03(\fR\vdirectories\x12\x18\n" +
-	"\asockets\x18\x02 \x03(\fR\asockets\"0\n" +
+	"\asockets\x18\x02 \x03(\fR\asockets\"I\n" +
 	"\x12SetDrainingRequest\x12\x1a\n" +
-	"\bdraining\x18\x01 \x01(\bR\bdraining\"6\n" +
+	"\bdraining\x18\x01 \x01(\bR\bdraining\x12\x17\n" +
+	"\ais_poll\x18\x02 \x01(\bR\x06isPoll\"6\n" +
 	"\x13SetDrainingResponse\x12\x1f\n" +
 	"\vmount_count\x18\x01 \x01(\rR\n" +
 	"mountCount\"L\n" +

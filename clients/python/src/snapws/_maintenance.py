@@ -11,8 +11,8 @@ from .errors import BusyError, InvalidArgumentError, NotFoundError, SnapwsError,
 _DRAIN_POLL_SECONDS = 0.25
 
 
-def _set_draining(is_draining: bool) -> Operation[int]:
-    response = yield Call("SetDraining", {"draining": is_draining})
+def _set_draining(is_draining: bool, *, is_poll: bool = False) -> Operation[int]:
+    response = yield Call("SetDraining", {"draining": is_draining, "isPoll": is_poll})
     return int(response.get("mountCount", 0))
 
 
@@ -25,7 +25,7 @@ def drain(*, wait: bool = False) -> Operation[int]:
     while wait and mount_count:
         yield Wait(_DRAIN_POLL_SECONDS)
         try:
-            mount_count = yield from _set_draining(True)
+            mount_count = yield from _set_draining(True, is_poll=True)
         except UnavailableError as error:
             raise BusyError(f"the executor is draining, and last had {mount_count} mount(s): {error}") from error
     return mount_count
