@@ -41,6 +41,8 @@ type MountOptions struct {
 	// TTL ends the mount once it has not been renewed for this duration, and no process uses it. 0 is none, except in Run.
 	TTL      time.Duration
 	OnExpiry Expiry
+	// Reservation is that of the rerun that uses the mount. No commit of the mount waits for it, and only one that names it ends it.
+	Reservation *Reservation
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
 
@@ -105,6 +107,9 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 	request := &pb.MountRequest{
 		Workspace: workspace, Directory: path, Generation: options.Generation, ReadOnly: options.ReadOnly,
 		Lazy: options.Lazy, Labels: options.Labels, RequestKey: options.RequestID, SizeLimit: options.SizeLimit,
+	}
+	if options.Reservation != nil {
+		request.ReservationId = options.Reservation.id
 	}
 	if options.Socket != "" {
 		if request.MountSocket, err = encodeDirectory(options.Socket); err != nil {

@@ -198,6 +198,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		// The wait lasts as long as the earlier reruns, so the timeout of a call does not bound it.
 		// Without a reservation the rerun is still correct, and only more likely to conflict.
 		commitOptions.Reservation, _ = r.client.Reserve(ctx, r.workspace, contendedPaths)
+		r.options.Mount.Reservation = commitOptions.Reservation
 		r.addTiming("reservation", start)
 		defer commitOptions.Reservation.Release()
 	}

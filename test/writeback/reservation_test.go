@@ -103,3 +103,28 @@ func TestTimeoutOfACallDoesNotEndTheWaitOfARerun(t *testing.T) {
 	})
 	require.NoError(t, errors.Join(err, group.Wait()))
 }
+
+func TestRerunCommitsFromInsideItsWork(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w := newWorkspace(t, cluster, "touch hot log")
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	c, options := w.getClient(0), client.RunOptions{Retries: 1, ScratchDirectory: cluster.NewDirectory()}
+	result, err := c.Run(ctx, w.name, options, func(ctx context.Context, mount client.Mount) error {
+		if runShell(t, mount.Path, "echo 1 > hot"); mount.Generation == 1 {
+			w.change("echo 0 > hot")
+			return nil
+		}
+		if _, err := c.Commit(ctx, mount.Path, plain); err != nil {
+			return err
+		}
+		w.change("echo 0 > log")
+		runShell(t, mount.Path, "echo 2 | tee hot log")
+		_, err := c.Commit(ctx, mount.Path, union)
+		return err
+	})
+	require.NoError(t, err)
+	require.Equal(t, 2, result.Executions)
+	require.Equal(t, files{"hot": "2\n", "log": "0\n2\n"}, w.readHead())
+}
