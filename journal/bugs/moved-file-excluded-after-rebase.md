@@ -7,6 +7,6 @@ the commit saved only the deletion, and `unmount` dropped the last copy.
 
 **Fix.** The rebase and the checkpoint record each path that a rule covers and that a commit would have saved. The record ends when the path is saved.
 
-**Cost.** A rebase under exclude rules looks for moves, as a commit does. Not measured. A second move of that file, to another excluded path, is again recognized only by its content.
+**Cost.** A rebase under exclude rules looks for moves, as a commit does. Not measured. A second move of that file, to another excluded path, is recognized only if more than half of its saved content is left.
 
-**Test.** `TestFileMovedToAnExcludedPathSurvivesANewSnapshot` in `test/writeback`.
+**Tests.** `TestFileMovedToAnExcludedPathSurvivesANewSnapshot` and `TestSecondMoveAfterARebaseIsSaved` in `test/writeback`.

@@ -31,3 +31,14 @@ func TestDirectoryMovedToAnExcludedPathSurvivesARebasePastAnOutput(t *testing.T)
 		require.Equal(t, files{"old/plan.md": "1\n", "a.o": "2\n"}, w.readHead())
 	})
 }
+
+func TestSecondMoveAfterARebaseIsSaved(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "seq 3 > notes").setRules(client.PathRules{Exclude: []string{"*.bak"}})
+		r := w.mount(0, "mv notes first.bak")
+		w.change("echo 2 > a.o")
+		r.rebase(client.RebaseOptions{})
+		r.execute("mv first.bak second.bak").commit(plain)
+		require.Equal(t, files{"second.bak": "1\n2\n3\n", "a.o": "2\n"}, w.readHead())
+	})
+}

@@ -56,6 +56,7 @@ func getStem(filePath string) string {
 // findSimilarFiles returns, for each source, the target that has the most of its content, if that is more than half.
 // The targets that no rule excludes come first, and are preferred.
 func (l *CommitState) findSimilarFiles(ctx context.Context, capture *snapshot.Capture, sources, targets []manifest.Entry) (similar []string, _ error) {
+	mayLackInode := len(sources) > 0 && l.hasLostRetainedPath(capture)
 	targetsByStem := map[string][]manifest.Entry{}
 	for _, target := range targets {
 		targetsByStem[getStem(target.Path)] = append(targetsByStem[getStem(target.Path)], target)
@@ -81,8 +82,8 @@ func (l *CommitState) findSimilarFiles(ctx context.Context, capture *snapshot.Ca
 			} else if sharedBytes <= len(sample)/2 {
 				continue
 			}
-			// A move without an edit keeps the inode, so an equal file is a copy.
-			if isCopy := len(sample) < chunk.MaxSize && bytes.Equal(sample, original); isCopy || sharedBytes <= bestBytes {
+			// A move without an edit keeps the inode, so an equal file is a copy, unless a rebase or a resume has rewritten it.
+			if isCopy := !mayLackInode && len(sample) < chunk.MaxSize && bytes.Equal(sample, original); isCopy || sharedBytes <= bestBytes {
 				continue
 			}
 			if bestPath, bestBytes = candidate.Path, sharedBytes; !l.rules.IsExcluded(candidate.Path, false) {

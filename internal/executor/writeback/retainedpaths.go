@@ -17,6 +17,16 @@ const retainedID = 2
 
 func (l *CommitState) isRetained(path string) bool { return l.saved[path].directoryID == retainedID }
 
+// hasLostRetainedPath reports whether the run has deleted a retained path, or moved it again.
+func (l *CommitState) hasLostRetainedPath(capture *snapshot.Capture) bool {
+	for path := range l.saved {
+		if l.isRetained(path) && !capture.Tree.Get(path).Exists() {
+			return true
+		}
+	}
+	return false
+}
+
 // findRetainedPaths returns the retained paths among changes, which may include excluded ones.
 func (l *CommitState) findRetainedPaths(ctx context.Context, capture *snapshot.Capture, changes changeList) (map[string]bool, error) {
 	savable, _, err := l.removeExcluded(ctx, capture, slices.Clone(changes))
