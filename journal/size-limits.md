@@ -61,4 +61,4 @@ The first version read only the counters, and missed the loss in two of five run
 
 **This loss is an open fault, and the fault suite reports it.** With 70 faults, seed 1 once filled an executor's disk under a large edit, and that mount's volume turned read-only.
 The workload accepted that for a while, if the executor then reported the loss. That taught it to accept a known fault, so it no longer does.
-A fix has to allocate a volume's blocks before ext4 accepts writes to them, or limit sizes without a volume where the file system has project quotas.
+A fix has to allocate a volume's blocks before ext4 accepts writes to them, or limit sizes without a volume where the file system has project quotas. See [the bug](bugs/full-disk-loses-writes-of-a-volume.md).

@@ -1,8 +1,11 @@
 package volume
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,6 +21,10 @@ const (
 	// Preallocation begins when the headroom is below exclusiveBytes, and takes at most 1/preallocationDivisor of it.
 	preallocationDivisor = 4
 	emergencyBytes       = 16 << 20
+	// flushMarginBytes covers the gaps that ext4 leaves when it aligns a file, by up to 8 MiB.
+	flushMarginBytes = 16 << 20
+	// minFlushFreeBytes exceeds what the emergency file frees.
+	minFlushFreeBytes = 24 << 20
 )
 
 func (c capacity) getPreallocatedBytes() int64 { return c.getMetadataBytes() + preallocatedDataBytes }
@@ -93,11 +100,49 @@ func (v *Volume) startFlush(usedBytes int64) {
 }
 
 // GuardFlush calls flush, unless the disk is full. The volume's dirty data can wait for space, whereas a write that fails is lost.
+// On a disk with little room, it first allocates the range from which ext4 takes blocks, so that the disk may fill during the flush.
 func (v *Volume) GuardFlush(flush func() error) error {
-	var status unix.Statfs_t
-	if err := unix.Statfs(v.pool.directory, &status); err == nil && int64(status.Bavail)*status.Bsize < emergencyBytes {
-		return apierror.New(apierror.NoSpace, "the file system of %q has %d free bytes, too few to write the mount's changes to it",
-			v.pool.directory, int64(status.Bavail)*status.Bsize)
+	var disk unix.Statfs_t
+	if err := unix.Statfs(v.pool.directory, &disk); err == nil && int64(disk.Bavail)*disk.Bsize < minFlushFreeBytes {
+		return v.newFullDiskError()
 	}
-	return flush()
+	if endOffset := v.reserveFlushRange(); endOffset > 0 {
+		defer v.trimFlushRange(endOffset)
+		if errors.Is(unix.Fallocate(int(v.image.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, endOffset), unix.ENOSPC) {
+			return v.newFullDiskError()
+		}
+	}
+	if err := flush(); err != nil {
+		return cmp.Or(v.CheckIntegrity(), err)
+	}
+	return nil
+}
+
+func (v *Volume) newFullDiskError() error {
+	return apierror.New(apierror.NoSpace, "the file system of %q is too full to write the mount's changes to it", v.pool.directory)
+}
+
+// reserveFlushRange returns the end of the range that a flush is expected to write, or 0 if the disk has much room, or too little for it.
+func (v *Volume) reserveFlushRange() (endOffset int64) {
+	status, err := v.getStatus()
+	if err != nil {
+		return 0
+	}
+	endOffset = min(v.capacity.getMetadataBytes()+getUsedBytes(&status)*3/2+flushMarginBytes, v.capacity.getImageSize())
+	p := v.pool
+	p.limitMutex.Lock()
+	defer p.limitMutex.Unlock()
+	if p.headroomBytes >= exclusiveBytes || endOffset > p.headroomBytes/preallocationDivisor {
+		return 0
+	}
+	p.headroomBytes -= endOffset
+	return endOffset
+}
+
+// trimFlushRange frees the blocks before endOffset that ext4 has not used, apart from those that stay preallocated.
+func (v *Volume) trimFlushRange(endOffset int64) {
+	const trimRequest = 0xc0185879 // FITRIM
+	startOffset := v.capacity.getPreallocatedBytes()
+	trimmed := struct{ start, length, minLength uint64 }{uint64(startOffset), uint64(max(endOffset-startOffset, 0)), blockSize}
+	_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(v.runs), trimRequest, uintptr(unsafe.Pointer(&trimmed))) // What stays is freed with the volume.
 }
