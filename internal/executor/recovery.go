@@ -92,6 +92,7 @@ func (s *service) loadMount(stored *mountstore.Mount) error {
 	s.session.Hold(stored.ID)
 	loaded := &instance{id: stored.ID, record: stored.Record, commitState: commitState}
 	directory := string(stored.Record.GetDirectory())
+	s.backend.BlockTarget(stored.ID, directory)
 	m := s.mounts.get(directory)
 	if m == nil {
 		m = s.mounts.add(directory)

@@ -10,6 +10,8 @@ On both backends, `create --from MOUNT/output` and `mount WS MOUNT/deps` followe
 **Fix.** `snapshot/foreign.go` checks each entry of another owner against the mount's owner, on the open descriptor. A copy is deleted with its owner's credentials, and what remains is kept.
 A live rebase, which had the same fault, refuses to change such entries. `snapshot/pathwalk.go` resolves one name at a time, and refuses a link below a mount's root, which it knows by device and inode in any namespace.
 
+The first version still deleted whatever the run had renamed to `.snapws-update-ID`. That directory now has a marker, and is emptied only through its descriptor.
+
 **Cost.** Not measured. A copy with another owner is deleted before `unmount` returns. Directories that root creates in such a copy stay behind if they have entries,
 and files that its owner cannot read block the commit. A mount's path can no longer lead through a link in `/proc`.
 

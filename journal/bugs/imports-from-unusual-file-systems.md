@@ -1,8 +1,13 @@
-# Imports from FUSE or network file systems save wrong content or fail
+# Imports from FUSE or network file systems saved wrong content or failed
 
-- **Status:** open.
-- **Found by:** an independent tester (a model), at 1e12859.
-- **Symptom:** If two source files have equal inode numbers, sizes and times, `create --from` exits 0 with one file's content under both names. A source that returns `EINTR` gives `internal`.
-- **Cause:** The scanner's stat cache is keyed without the path, and its calls through `x/sys/unix` do not repeat after `EINTR`.
-- **Suggested fix:** Add the path to an import's cache key, and repeat interrupted calls.
-- **Test:** `TestImportConfusesFilesWithOneInodeNumber`, `TestImportFailsOnEINTR` in `test/knownbugs`, as an expected failure.
+**Found by** an independent tester (a model).
+
+**Symptom.** If two source files had equal inode numbers, sizes and times, `create --from` exited 0 with one file's content under both names. A source that returned `EINTR` gave `internal`.
+
+**Cause.** The scanner's stat cache was keyed without the path, and its calls through `x/sys/unix` did not repeat after `EINTR`.
+
+**Fix.** An import takes a cached file only for the path that it was read from, and the scanner repeats interrupted calls.
+
+**Cost.** An import hashes a file with several hard links once for each; not measured.
+
+**Tests.** `TestImportSeparatesFilesWithOneInodeNumber`, `TestImportRepeatsAnInterruptedCall`.

@@ -9,3 +9,5 @@
 **Fix.** The limit is lifted while the run is frozen, and the check of the disk's room before the first step counts the deleted entries. No cost was measured.
 
 **Test.** `TestLiveRebaseDeletesADirectoryAtTheSizeLimit`.
+
+The same tester found that new modification times alone could use up the run's inodes, since each is a copy-up. Each now raises the limit by a block: `TestTimesOfALiveRebaseDoNotCountAgainstTheSizeLimit`.

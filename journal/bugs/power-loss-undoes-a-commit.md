@@ -21,6 +21,9 @@ except the copy's first flush, which only logged them.
 **Rejected.** A boot ID misses a failed writeback. `syncfs` for every commit on a shared file system took 0.1 to 15 s on a machine at a load of 240, so small commits call `fsync`.
 A time instead of a set of flushed versions misses an old unsynced file whose directory is moved into the mount.
 
+**What the first version got wrong**, as a second tester showed. It took `fsync` for proof, which does not report an error that the run's own `fsync` has seen; small commits now read their files back with `O_DIRECT`.
+And a descriptor's first `syncfs` reported another program's error from long before the mount; a new mount now consumes that first, unless one did within 10 s.
+
 **Cost.** Each commit waits for the disk once more, and a large one for all of its data.
 A copy needs storage for its first unchanged `commit` or `unmount` after a restart. One failed write makes all copies and unlimited overlays on that file system unable to commit.
 

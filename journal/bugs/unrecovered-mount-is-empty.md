@@ -1,8 +1,16 @@
-# An unrecovered mount is an empty directory
+# An unrecovered mount was an empty directory
 
-- **Status:** open.
-- **Found by:** the project's own check of its promises.
-- **Symptom:** After a reboot, an overlay mount whose recovery waits for storage or for room in the cache is an empty, writable directory. A run that resumes there sees no files and no error (P2, P5).
-- **Cause:** The mount point is a plain directory until the executor has rebuilt the overlay. Only `problem` in `mounts` tells.
-- **Suggested fix:** Cover the mount point with something that fails every access, until the recovery ends.
-- **Test:** `TestUnrecoveredMountIsAnEmptyDirectory` in `test/knownbugs`, as an expected failure.
+**Found by** the project's own check of its promises.
+
+**Symptom.** After a reboot, an overlay mount whose recovery waited for storage or for room in the cache was an empty, writable directory. A run that resumed there saw no files and no error.
+
+**Cause.** The mount point is a plain directory until the executor has rebuilt the overlay.
+
+**Fix.** A starting executor exchanges each such mount point for a dangling symbolic link, and recovery or a discard puts it back. A removed directory would return with the run's `mkdir -p`,
+and a dead FUSE mount would fail every program that lists the machine's mounts.
+
+**Cost.** Two renames for each mount after a reboot; not measured.
+
+**Not covered.** The time before the executor starts, and a target that is itself a mount point or on a full disk.
+
+**Test.** `TestUnrecoveredMountFailsEveryAccess`.

@@ -194,7 +194,7 @@ func TestFailedWritebackIsNeverCommitted(t *testing.T) {
 			require.NoError(t, err)
 			thin.syncFiles()
 			f.runScript(mount.Path, "fallocate --length=1M edited; yes | head -c 1M | dd of=edited conv=notrunc status=none")
-			f.failWriteback(thin, mount.Path+"/edited")
+			f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, mount.Path+"/edited")
 			// Another program has seen the error, and the kernel reports it to no later process.
 			for range 2 {
 				f.executor.Stop()
@@ -211,6 +211,29 @@ func TestFailedWritebackIsNeverCommitted(t *testing.T) {
 	}
 }
 
+// The file's own fsync has seen the error, and no syncfs has.
+func TestWritebackErrorBelongsToTheMountsThatWereOpen(t *testing.T) {
+	for _, variant := range []string{unlimitedOverlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			thin := f.attachThinDisk()
+			loseWrite := func(directory string) {
+				f.runScript(directory, "fallocate --length=1M lost; yes | head -c 1M | dd of=lost conv=notrunc status=none")
+				f.failWriteback(thin, []string{directory + "/lost"}, directory+"/lost")
+			}
+			loseWrite(thin.mountPoint)
+			mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(thin.mountPoint, "run"), client.MountOptions{})
+			require.NoError(t, err)
+			f.runScript(mount.Path, "seq 300 | xargs touch") // So many files take a syncfs.
+			_, err = f.commit(mount.Path)
+			require.NoError(t, err)
+			loseWrite(mount.Path)
+			_, err = f.commit(mount.Path)
+			require.ErrorIs(t, err, client.ErrBaseDamaged)
+		})
+	}
+}
+
 // attachThinDisk moves the executor to a disk whose image is on f.disk.
 func (f *diskFixture) attachThinDisk() *disk {
 	f.executor.Stop()
@@ -223,7 +246,7 @@ func (f *diskFixture) attachThinDisk() *disk {
 }
 
 // failWriteback makes the kernel fail to write the dirty pages of paths, whose blocks are allocated, and of no other file on thin.
-func (f *diskFixture) failWriteback(thin *disk, paths ...string) {
+func (f *diskFixture) failWriteback(thin *disk, syncArguments []string, paths ...string) {
 	image, err := os.OpenFile(thin.image, os.O_RDWR, 0)
 	require.NoError(f.t, err)
 	defer image.Close()
@@ -236,7 +259,7 @@ func (f *diskFixture) failWriteback(thin *disk, paths ...string) {
 	}
 	f.disk.syncFiles() // ext4 reuses the blocks only after a journal commit.
 	defer f.disk.fillUp()()
-	if exec.Command("sync", "--file-system", thin.mountPoint).Run() == nil {
+	if exec.Command("sync", syncArguments...).Run() == nil {
 		f.t.Skip("the kernel wrote the pages before the disk was full")
 	}
 }
@@ -292,7 +315,7 @@ func TestFailedWritebackOfTheCacheReachesNoNewMount(t *testing.T) {
 	f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true})
 	segments, err := filepath.Glob(f.executor.DataDirectory + "/cache/*/*.segment")
 	require.NoError(t, err)
-	f.failWriteback(thin, segments...)
+	f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, segments...)
 	f.runScript(f.executor.DataDirectory, "for segment in cache/*/*.segment; do dd if=$segment iflag=nocache count=0 status=none; done")
 	f.runScript(source, "cmp large "+f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true}).Path+"/large")
 }

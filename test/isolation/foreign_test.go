@@ -28,6 +28,11 @@ func TestCopyHasOnlyThePermissionsOfItsOwner(t *testing.T) {
 				snapws unmount run --discard
 				test "$(find run -type f)" = run/project/foreign/file; test ! -e run/own`)
 		},
+		"sibling": func(_ *testing.T, f *fixture) {
+			f.runScript(`snapws create $WS; mkdir -m 700 private; touch private/file
+				id=$(snapws --json mount $WS run --owner 54321:54321 | grep -o '[0-9a-f]\{32\}' | head -1)
+				$AS_USER mv private .snapws-update-$id; snapws unmount run; test -e .snapws-update-$id/file`)
+		},
 		"rebase": func(_ *testing.T, f *fixture) {
 			f.runScript("FLAGS=; " + moveForeignDirectory + `snapws rebase run; grep secret run/project/foreign/file .snapws-kept-*/project/foreign/file`)
 		},

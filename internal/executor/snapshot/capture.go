@@ -84,23 +84,23 @@ func (c *Capture) openFile(path string) (int, error) {
 	}
 	c.scanner.mutex.Lock()
 	defer c.scanner.mutex.Unlock()
-	return openDeniedFile(root, path)
+	return c.scanner.openDeniedFile(root, "", path)
 }
 
-// openDeniedFile opens a file of this user although it, or directories above it, deny access.
-func openDeniedFile(directory int, path string) (file int, err error) {
+// openDeniedFile opens a file of this user although it, or directories above it, deny access. directory is at directoryPath.
+func (s *Scanner) openDeniedFile(directory int, directoryPath, path string) (file int, err error) {
 	name, rest, isDirectory := strings.Cut(path, "/")
 	flags, permission := fileFlags, uint32(0o400)
 	if isDirectory {
 		flags, permission = directoryFlags, 0o500
 	}
-	descriptor, restoreMode, err := openWithPermission(directory, name, flags, permission)
+	descriptor, restoreMode, err := s.openDenied(directory, manifest.JoinPath(directoryPath, name), flags, permission)
 	if err != nil {
 		return -1, err
 	}
 	if file = descriptor; isDirectory {
 		defer unix.Close(descriptor)
-		file, err = openDeniedFile(descriptor, rest)
+		file, err = s.openDeniedFile(descriptor, manifest.JoinPath(directoryPath, name), rest)
 	}
 	if restoreErr := restoreMode(); restoreErr != nil && err == nil {
 		unix.Close(file)

@@ -30,7 +30,11 @@ func openAt(directory int, path string, flags int, resolve uint64) (int, error) 
 	if flags&unix.O_CREAT != 0 {
 		how.Mode = 0o600
 	}
-	return unix.Openat2(directory, path, &how)
+	for {
+		if descriptor, err := unix.Openat2(directory, path, &how); !errors.Is(err, unix.EINTR) {
+			return descriptor, err
+		}
+	}
 }
 
 // openWithPermission adds the permission bits that the owner lacks to name, and opens it.
@@ -65,7 +69,9 @@ func readNames(directory int) ([]string, error) {
 	var names []string
 	for {
 		length, err := unix.Getdents(directory, buffer[:])
-		if length <= 0 {
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if length <= 0 {
 			slices.Sort(names)
 			return slices.Compact(names), err
 		}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/gitindex"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/durable"
 )
@@ -27,6 +28,8 @@ import (
 const (
 	// maxFlushedInodes is the number of dirty inodes above which their whole file system is synced instead.
 	maxFlushedInodes = 256
+	// maxVerifiedBytes is the size of the dirty files above which that is done too.
+	maxVerifiedBytes = 16 << 20
 	// maxSyncfsAge is how long fsync can stand in for syncfs, which alone reports the failed writeback of an inode that was evicted since.
 	maxSyncfsAge = 10 * time.Second
 	// dataLossName is the file in a mount's private directory that holds the cause of its data loss.
@@ -41,6 +44,8 @@ type FlusherConfig struct {
 	StateDirectory string
 	// OwnsFileSystem says that no other mount writes to the file system of Root, so that syncfs waits for no other data.
 	OwnsFileSystem bool
+	// IsNew says that nothing was written to the mount yet.
+	IsNew bool
 	// WrapFlush, if set, is called with a descriptor of Root in place of each flush that has inodes to write.
 	WrapFlush func(root int, flush func() error) error
 }
@@ -74,11 +79,15 @@ type inodeVersion struct {
 type FlushGroup struct {
 	mutex    sync.Mutex
 	flushers map[*Flusher]struct{}
+
+	// clearMutex guards clearTimes, which has the last call of clearOldError that synced each device.
+	clearMutex sync.Mutex
+	clearTimes map[uint64]time.Time
 }
 
 // OpenFlusher returns the Flusher of a new or recovered mount. The caller closes it.
 func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
-	f := &Flusher{config: config, group: g, flushed: map[inodeVersion]struct{}{}, syncfsTime: time.Now()}
+	f := &Flusher{config: config, group: g, flushed: map[inodeVersion]struct{}{}}
 	if cause, err := os.ReadFile(f.getDataLossPath()); err == nil {
 		f.dataLoss.Store(new(string(cause)))
 		f.isRecorded.Store(true)
@@ -90,6 +99,10 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 		return nil, os.NewSyscallError("fcntl", err)
 	}
 	f.root = os.NewFile(uintptr(root), "flusher")
+	if config.IsNew && !config.OwnsFileSystem {
+		g.clearOldError(root)
+		f.syncfsTime = time.Now()
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.flushers == nil {
@@ -97,6 +110,24 @@ func (g *FlushGroup) OpenFlusher(config FlusherConfig) (*Flusher, error) {
 	}
 	g.flushers[f] = struct{}{}
 	return f, nil
+}
+
+// clearOldError keeps a new mount from taking an earlier error of its file system for its own:
+// a descriptor's first syncfs also reports one that nobody had seen before it was opened.
+func (g *FlushGroup) clearOldError(root int) {
+	var stat unix.Stat_t
+	_ = unix.Fstat(root, &stat) // The descriptor is valid.
+	g.clearMutex.Lock()
+	defer g.clearMutex.Unlock()
+	if time.Since(g.clearTimes[stat.Dev]) > maxSyncfsAge {
+		if unix.Syncfs(root) != nil {
+			g.syncSharedFileSystems()
+		}
+		if g.clearTimes == nil {
+			g.clearTimes = map[uint64]time.Time{}
+		}
+		g.clearTimes[stat.Dev] = time.Now()
+	}
 }
 
 func (g *FlushGroup) listFlushers() []*Flusher {
@@ -283,8 +314,18 @@ func (f *Flusher) listDirtyInodes(n *node, parentPath string, dirty *[]dirtyInod
 	return nodeCount + 1
 }
 
-// syncInodes calls fsync for each inode, concurrently, so that they share the file system's commits. It fails if one has left its path.
+// syncInodes calls fsync for each inode, concurrently, so that they share the file system's commits.
+// It fails if one has left its path, or if the disk does not have its captured content.
 func (f *Flusher) syncInodes(inodes []dirtyInode) (isSynced bool) {
+	var byteCount int64
+	for _, inode := range inodes {
+		if inode.node.hasLocalData() {
+			byteCount += inode.node.version.size
+		}
+	}
+	if byteCount > maxVerifiedBytes {
+		return false
+	}
 	return f.useRoot(func(root int) error {
 		var group errgroup.Group
 		group.SetLimit(maxWorkerCount)
@@ -302,11 +343,33 @@ func (f *Flusher) syncInodes(inodes []dirtyInode) (isSynced bool) {
 				if err := unix.Fsync(descriptor); err != nil {
 					return f.MarkDataLost(fmt.Sprintf("fsync of %q: %v", inode.path, err))
 				}
-				return nil
+				return verifyOnDisk(descriptor, inode)
 			})
 		}
 		return group.Wait()
 	}) == nil
+}
+
+// verifyOnDisk reads a synced file past the page cache. fsync does not report the error that the run's own call has seen, and the pages then count as clean.
+func verifyOnDisk(descriptor int, inode dirtyInode) error {
+	n := inode.node
+	if !n.hasLocalData() || n.version.size == 0 {
+		return nil
+	}
+	if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT); err != nil {
+		return err
+	}
+	buffer, err := unix.Mmap(-1, 0, chunk.MaxSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS) // Direct I/O needs its alignment.
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(buffer) //nolint:errcheck // The mapping is valid.
+	for index, hash := range n.chunks {
+		if length, err := unix.Pread(descriptor, buffer, int64(index)*chunk.MaxSize); err != nil || chunk.ComputeHash(buffer[:length]) != hash {
+			return changedError{inode.path}
+		}
+	}
+	return nil
 }
 
 // FindCorruptBaseFile returns a file of a copy that has the base's modification time and other content, and has not changed since populatedNanos.

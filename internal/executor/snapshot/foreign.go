@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -79,25 +80,28 @@ func (c *Capture) checkStepsPermitted(steps []*pb.UpdateStep) error {
 	return nil
 }
 
-// HasRestrictedOwner reports whether the directory at name has an owner with fewer permissions than this process.
-func HasRestrictedOwner(parent int, name string) bool {
-	var stat unix.Stat_t
-	return unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil || Credentials{UID: stat.Uid}.isRestricted()
-}
-
-// RemoveTreeAsOwner is RemoveTree for a directory, whose descendants it removes with the permissions of that directory's owner.
-func RemoveTreeAsOwner(parent int, name string) error {
-	directory, err := openAt(parent, name, directoryFlags, unix.RESOLVE_NO_XDEV)
+// RemoveTreeAsOwner removes the directory with identity, which has name in parent, and its descendants with the permissions of its owner.
+// It does nothing unless those are fewer than this process has.
+func RemoveTreeAsOwner(parent int, name string, identity Identity) (isRestricted bool, _ error) {
+	handle, err := openAt(parent, name, unix.O_PATH|unix.O_DIRECTORY, unix.RESOLVE_NO_XDEV)
 	if err != nil {
-		return err
+		return false, err
 	}
-	defer unix.Close(directory)
+	defer unix.Close(handle)
 	var stat unix.Stat_t
-	if err := errors.Join(unix.Fstat(directory, &stat), unix.Fchmod(directory, 0o700)); err != nil {
-		return err
+	actual, err := GetIdentity(handle, "")
+	if err = errors.Join(err, unix.Fstat(handle, &stat)); err != nil || actual != identity {
+		return false, cmp.Or[error](err, unix.ENOENT)
 	}
-	if err := (Credentials{UID: stat.Uid, GID: stat.Gid}).run(func() error { return removeChildren(directory, ".") }); err != nil {
-		return err
+	owner := Credentials{UID: stat.Uid, GID: stat.Gid}
+	if !owner.isRestricted() {
+		return false, nil
 	}
-	return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+	if err := unix.Chmod(GetDescriptorPath(handle), 0o700); err != nil {
+		return true, err
+	}
+	if err := owner.run(func() error { return removeChildren(handle, ".") }); err != nil {
+		return true, err
+	}
+	return true, unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
 }

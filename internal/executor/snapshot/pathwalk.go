@@ -79,11 +79,16 @@ func (w *pathWalker) enterName(name string) (isLink bool, _ error) {
 	}
 	var buffer [manifest.MaxPathBytes + 1]byte
 	length, err := unix.Readlinkat(descriptor, "", buffer[:])
+	for errors.Is(err, unix.EINTR) {
+		length, err = unix.Readlinkat(descriptor, "", buffer[:])
+	}
 	if errors.Is(err, unix.ENOENT) { // It is no link.
 		w.descriptors, w.names = append(w.descriptors, descriptor), append(w.names, name)
 		return false, nil
 	}
-	if unix.Close(descriptor); err == nil {
+	if unix.Close(descriptor); err == nil && string(buffer[:length]) == placeholderTarget {
+		return false, unix.ENOENT
+	} else if err == nil {
 		err = w.checkLink(name)
 	}
 	if err == nil {

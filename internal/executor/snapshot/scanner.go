@@ -42,6 +42,8 @@ type ScannerConfig struct {
 	// ProbeDirectory is where Watch tests the kernel. No run may see it, and its mount must be attached:
 	// before Linux 6.15, an overlay takes no layer from a detached mount, such as Root's. Without it Watch does nothing.
 	ProbeDirectory string
+	// StateDirectory is the private directory of a copy.
+	StateDirectory string
 	// Owner is that of a copy. The Scanner reads no foreign entry that Owner may not.
 	Owner Credentials
 	// Flusher is nil for an import.
@@ -66,6 +68,8 @@ type Scanner struct {
 	isMultigrain bool
 	// tracksMappedWrites is false if the stat cache cannot be trusted.
 	tracksMappedWrites bool
+	// hidesMappings says that a file does not count as open once only a mapping holds it, as on overlayfs.
+	hidesMappings bool
 	// mayChangeModes lets an unprivileged executor read its own files that deny reading.
 	mayChangeModes bool
 	hashedBytes    atomic.Int64
@@ -86,18 +90,26 @@ type Scanner struct {
 type cachedFile struct {
 	chunks     []chunk.Hash
 	attributes unsavedAttributes
+	// importPath is the file's path in an import, whose file system may give several files one inode number.
+	importPath string
 }
 
 // NewScanner returns a Scanner with an empty stat cache.
 func NewScanner(config ScannerConfig) (*Scanner, error) {
 	var stat unix.Stat_t
-	if err := unix.Fstat(config.Root, &stat); err != nil {
+	err := unix.Fstat(config.Root, &stat)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Fstat(config.Root, &stat)
+	}
+	if err != nil {
 		return nil, os.NewSyscallError("fstat", err)
 	}
 	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion]cachedFile{}}
 	s.tracksMappedWrites = config.Base == nil || tracksMappedWrites(config.Root)
 	if config.Base != nil {
 		s.baseTree, s.resolveFlags, s.mayChangeModes = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0
+		var fileSystem unix.Statfs_t
+		s.hidesMappings = unix.Fstatfs(config.Root, &fileSystem) == nil && fileSystem.Type == unix.OVERLAYFS_SUPER_MAGIC
 	}
 	if s.previousTree = s.baseTree; s.IsUpper {
 		s.previousRoot = emptyNode
@@ -218,6 +230,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashBudget int64) (root *node, isHashed bool, err error) {
 	pass := walker{Scanner: s, workers: w, options: options}
 	pass.hashBudget.Store(hashBudget)
+	pass.listMappings()
 	if s.watcher != nil {
 		s.watcher.readEvents()
 	}
@@ -229,19 +242,23 @@ func (s *Scanner) walk(w *workers, options CaptureOptions, previous *node, hashB
 	if isStale {
 		clear(s.cache)
 	}
-	s.addToCache(root, isStale)
+	s.addToCache(root, "", isStale)
 	return root, pass.hashBudget.Load() >= 0, err
 }
 
-func (s *Scanner) addToCache(n *node, includeCached bool) {
+func (s *Scanner) addToCache(n *node, importPath string, includeCached bool) {
 	if n.watch != nil && !includeCached {
 		return
 	}
 	if n.isCacheable || n.isCached && includeCached {
-		s.cache[n.version] = cachedFile{n.chunks, n.attributes}
+		s.cache[n.version] = cachedFile{n.chunks, n.attributes, importPath}
 	}
 	for index := range n.children {
-		s.addToCache(&n.children[index], includeCached)
+		childPath := ""
+		if s.Base == nil {
+			childPath = manifest.JoinPath(importPath, n.children[index].name)
+		}
+		s.addToCache(&n.children[index], childPath, includeCached)
 	}
 }
 

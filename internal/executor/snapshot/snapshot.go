@@ -98,6 +98,8 @@ type Backend interface {
 	// a reboot. Its error matches fs.ErrNotExist if and only if the mount was never
 	// published or has ended. After any other error it can be called again.
 	Recover(ctx context.Context, spec Spec) (Mount, error)
+	// BlockTarget makes every access to target fail, if a mount of an earlier process has left an empty directory there. Recover and Discard undo it.
+	BlockTarget(mountID id.Mount, target string)
 	// RemoveUnrecovered removes the mounts of earlier processes for which keep
 	// returns false. It spares and logs those that may hold changes.
 	RemoveUnrecovered(keep func(id.Mount) bool) error

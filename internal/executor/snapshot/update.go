@@ -87,7 +87,20 @@ func (u *Updater) Close() {
 	}
 }
 
-// openDirectory refuses a directory that another user has put beside a copy.
+// RemoveUpdateDirectory removes the directory that an Updater has left at name in parent, if any.
+func RemoveUpdateDirectory(parent int, name string) error {
+	u := &Updater{site: UpdateSite{Parent: parent, Name: name, Upper: -1}, directory: -1}
+	if err := u.openDirectory(); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer unix.Close(u.directory)
+	return cmp.Or(u.removeFiles(), RemoveTree(u.directory, name), unix.Unlinkat(parent, name, unix.AT_REMOVEDIR))
+}
+
+// openDirectory refuses a directory that another user has put beside a copy, which may be one of this user's by a rename.
+// The Updater's own is empty, or has a file of its name that only this user can have created.
 func (u *Updater) openDirectory() error {
 	if u.directory >= 0 {
 		return nil
@@ -98,6 +111,10 @@ func (u *Updater) openDirectory() error {
 	}
 	var stat unix.Stat_t
 	if err := unix.Fstat(directory, &stat); err != nil || int(stat.Uid) != os.Geteuid() || stat.Mode&0o077 != 0 {
+		unix.Close(directory)
+		return errors.Join(err, unix.EPERM)
+	}
+	if names, err := readNames(directory); err != nil || u.site.Upper < 0 && len(names) > 0 && !slices.Contains(names, u.site.Name) {
 		unix.Close(directory)
 		return errors.Join(err, unix.EPERM)
 	}
@@ -117,6 +134,11 @@ func (u *Updater) createStage() (int, error) {
 	} else if err == nil {
 		err = u.removeFiles()
 	}
+	if err == nil && u.site.Upper < 0 {
+		if err = unix.Mknodat(u.directory, u.site.Name, unix.S_IFREG|0o600, 0); errors.Is(err, fs.ErrExist) {
+			err = nil
+		}
+	}
 	// An overlay must never have looked this name up.
 	if u.stageName = ".snapws-rebase-" + rand.Text(); err == nil {
 		err = unix.Mkdirat(u.directory, u.stageName, 0o700)
@@ -127,7 +149,21 @@ func (u *Updater) createStage() (int, error) {
 	return openAt(u.directory, u.stageName, directoryFlags, 0)
 }
 
-func (u *Updater) removeFiles() error { return removeChildren(u.site.Parent, u.site.Name) }
+// removeFiles keeps the file that openDirectory looks for.
+func (u *Updater) removeFiles() error {
+	directory, err := openAt(u.directory, ".", directoryFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	names, err := readNames(directory)
+	for _, name := range names {
+		if name != u.site.Name {
+			err = cmp.Or(err, RemoveTree(directory, name))
+		}
+	}
+	return err
+}
 
 // Discard removes the journal and what is staged, and leaves the size limit raised by exemptBytes.
 func (u *Updater) Discard(exemptBytes int64) (err error) {

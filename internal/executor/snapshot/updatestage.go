@@ -128,7 +128,9 @@ func (s *stager) addDirectory(directory manifest.Entry) {
 		case replaced.Kind == manifest.Directory && entry.Kind == manifest.Directory:
 			s.addDirectory(entry)
 		case replaced.HasSameContent(entry):
-			s.steps = append(s.steps, newStep(entry, ""))
+			if s.steps = append(s.steps, newStep(entry, "")); s.Capture.root.findDescendant(entry.Path) == nil {
+				s.addedBytes += blockSize // The copy-up takes an inode.
+			}
 		default:
 			isChanged, hasOtherNames = true, hasOtherNames || replaced.Kind != entry.Kind
 			s.addReplacement(replaced, entry)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/progress"
@@ -81,6 +82,24 @@ type walker struct {
 	hashBudget atomic.Int64
 	// skipsIgnored leaves the nodes outside options.Selection empty.
 	skipsIgnored bool
+	// mappedNames is the result of usage.ListMappedNames just after mappingsNanos, if the Scanner has hidesMappings.
+	mappedNames   map[string][]uint64
+	mappingsNanos int64
+}
+
+func (w *walker) listMappings() {
+	if w.hidesMappings {
+		w.mappingsNanos, w.mappedNames = GetFileClock(), usage.ListMappedNames()
+	}
+}
+
+// mayBeMapped reports whether n, which is a file, may have had a writable mapping that listMappings did not find. Its first write changes the ctime.
+func (w *walker) mayBeMapped(n *node) bool {
+	return w.hidesMappings && n.version.changedNanos >= w.mappingsNanos
+}
+
+func (w *walker) isMapped(n *node) bool {
+	return slices.Contains(w.mappedNames[n.name], n.version.inode)
 }
 
 // reuseNode fills n from previous, which has a valid watch.
@@ -92,6 +111,10 @@ func (w *walker) reuseNode(n, previous *node) {
 // walkNode fills n with what is at name in parent. previous is the same path in the preceding pass, or nil.
 func (w *walker) walkNode(parent int, name, path string, n, previous *node) error {
 	err := w.readNode(parent, name, path, n, previous)
+	for errors.Is(err, unix.EINTR) && w.ctx.Err() == nil { // A FUSE or network file system can fail any call so.
+		*n = node{name: n.name}
+		err = w.readNode(parent, name, path, n, previous)
+	}
 	errno, isErrno := err.(unix.Errno) //nolint:errorlint // A wrapped errno comes from a descendant, and is already classified.
 	switch {
 	case !isErrno && !errors.Is(err, io.ErrUnexpectedEOF):
@@ -143,7 +166,7 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil {
 			return err
 		}
-		if cached, ok := w.cache[n.version]; ok && w.tracksMappedWrites {
+		if cached, ok := w.cache[n.version]; ok && w.tracksMappedWrites && (w.Base != nil || cached.importPath == path) {
 			n.kind, n.isCached, n.chunks, n.attributes = manifest.File, true, cached.chunks, cached.attributes
 			return nil
 		}
@@ -181,7 +204,7 @@ func (w *walker) withOpenNode(parent int, name, path string, n *node, flags int,
 	var descriptor int
 	if w.mayChangeModes && n.version.mode&permission != permission {
 		var restoreMode func() error
-		if descriptor, restoreMode, err = openWithPermission(parent, name, flags, permission); err != nil {
+		if descriptor, restoreMode, err = w.openDenied(parent, path, flags, permission); err != nil {
 			return err
 		}
 		// Changing the mode changes the ctime, so only the content can tell whether two passes agree.
@@ -260,13 +283,19 @@ func (w *walker) readFile(file int, path string, n *node) (err error) {
 	var stat unix.Stat_t
 	if err := unix.Fstat(file, &stat); err != nil {
 		return err
-	} else if stat.Ino != n.version.inode || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+	}
+	// A single pass must not show a file that is being rewritten as deleted. A background pass skips it.
+	keepsChanging, isReplaced := w.options.SinglePass && !w.isBackground, stat.Ino != n.version.inode
+	if stat.Mode&unix.S_IFMT != unix.S_IFREG || isReplaced && !keepsChanging {
 		return unix.ENOENT
+	} else if isReplaced {
+		n.version = newFileVersion(&stat)
 	}
 	if n.isOpen, n.openCheckErr = CheckOpenForWriting(file, stat.Ino); n.isOpen && w.isBackground {
 		*n = node{name: n.name, skipReason: reasonBeingWritten}
 		return nil
 	}
+	n.isOpen = n.isOpen || w.isMapped(n)
 	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
 	if n.chunks = entry.Chunks; n.isOpen && w.options.isIgnored(path) || w.hashBudget.Add(-entry.Size) < 0 {
 		return nil
@@ -278,6 +307,7 @@ func (w *walker) readFile(file int, path string, n *node) (err error) {
 		data := buffer[:entry.GetChunk(index).Size]
 		if err := readChunkAt(file, index, data); errors.Is(err, io.ErrUnexpectedEOF) {
 			isTruncated.Store(true)
+			return nil
 		} else if err != nil {
 			return NewPathError("read", n.name, err)
 		}
@@ -287,11 +317,14 @@ func (w *walker) readFile(file int, path string, n *node) (err error) {
 		return nil
 	})
 	if err == nil && isTruncated.Load() {
+		if keepsChanging {
+			return nil
+		}
 		return io.ErrUnexpectedEOF
 	}
 	// An import's cache serves only its second pass, and an import takes open files as they are.
 	isClosed := !n.isOpen && (n.openCheckErr == nil || w.Base == nil)
-	n.isCacheable = err == nil && isClosed && n.version.changedNanos != 0
+	n.isCacheable = err == nil && isClosed && n.version.changedNanos != 0 && !w.mayBeMapped(n) && !isReplaced
 	return err
 }
 
@@ -299,7 +332,9 @@ func (w *walker) readFile(file int, path string, n *node) (err error) {
 func readChunkAt(file, index int, data []byte) error {
 	for offset := int64(index) * chunk.MaxSize; len(data) > 0; {
 		length, err := unix.Pread(file, data, offset)
-		if err != nil {
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
 			return err
 		} else if length == 0 {
 			return io.ErrUnexpectedEOF

@@ -305,11 +305,15 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 func (b *Backend) Discard(mountID id.Mount, path string) error {
 	if inherited, ok := b.inherited[mountID]; ok {
 		detachDevice(path, inherited.device)
+		detachDevice(inherited.path, inherited.device)
 	}
-	if stored, _ := b.readRecord(mountID); stored.IsTargetCreated {
-		if target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false); err == nil {
+	if target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false); err == nil {
+		defer target.Close()
+		if err := unblockMountPoint(target); err != nil {
+			return err
+		}
+		if stored, _ := b.readRecord(mountID); stored.IsTargetCreated {
 			target.RemoveDirectory()
-			target.Close()
 		}
 	}
 	return b.state.Remove(mountID)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/platform/mountapi"
 )
@@ -117,5 +118,12 @@ func (b *Backend) stackOverlay(spec snapshot.Spec, directory int, lowers []int, 
 		}
 		lowerPaths = append(lowerPaths, snapshot.GetDescriptorPath(lower))
 	}
-	return mountapi.CreateMount("overlay", append(options, "lowerdir="+strings.Join(lowerPaths, ":")), attributes)
+	overlay, err := mountapi.CreateMount("overlay", append(options, "lowerdir="+strings.Join(lowerPaths, ":")), attributes)
+	// The kernel only logs that it cannot create its work directory, and makes the overlay read-only.
+	var status unix.Statfs_t
+	if err == nil && !spec.ReadOnly && unix.Fstatfs(overlay, &status) == nil && status.Flags&unix.ST_RDONLY != 0 {
+		b.background.closeOverlay(overlay)
+		return -1, apierror.New(apierror.NoSpace, "the file system of %q has no free inode or block for an overlay's work directory", b.mountsPath)
+	}
+	return overlay, err
 }

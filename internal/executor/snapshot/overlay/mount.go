@@ -62,18 +62,21 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 			return err
 		}
 	}
-	if err := m.openUpper(spec); err != nil {
+	if err := m.openUpper(spec, true); err != nil {
 		return err
 	}
 	overlay, err := m.createOverlay(directory, func(parent int) (int, error) { return m.backend.createOverlayWithChanges(ctx, spec, parent) })
-	if err != nil {
+	if err != nil && m.volume != nil && m.volume.CheckIntegrity() != nil {
+		return apierror.New(apierror.NoSpace, "the executor's disk was full or failed while the mount's files were written: %s", err.Error())
+	} else if err != nil {
 		return err
 	}
 	if replaced != nil {
 		err = replaced.end(ctx, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
 	} else {
 		m.record.IsPending = false
-		err = m.attach(spec.Caller, overlay, directory)
+		// Recovery deletes a pending mount. Its record must be durable if it has a checkpoint's changes, or if the run's fsync would not persist it.
+		err = m.attach(spec.Caller, overlay, directory, len(spec.Changes) > 0 || !m.isReadOnly && !snapshot.OrdersMetadata(directory))
 	}
 	return m.closeOverlay(overlay, err)
 }
@@ -88,15 +91,14 @@ func (m *mount) closeOverlay(overlay int, err error) error {
 }
 
 // attach claims the target, stores the record and publishes the overlay.
-func (m *mount) attach(caller snapshot.Credentials, overlay, directory int) error {
+func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, syncsRecord bool) error {
 	mountPoint, isCreated, err := m.target.Claim(caller)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(mountPoint)
 	m.record.IsTargetCreated = m.record.IsTargetCreated || isCreated
-	if err = writeRecord(directory, m.record); err == nil && !m.isReadOnly && !snapshot.OrdersMetadata(directory) {
-		// The run's fsync would persist neither the record nor a volume's name.
+	if err = writeRecord(directory, m.record); err == nil && syncsRecord {
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))
 	}
 	if err == nil {
@@ -155,7 +157,7 @@ func (m *mount) swap(overlay, directory int) error {
 		return snapshot.NewPathError("unmount", m.target.Path, err)
 	} else if beneathErr != nil {
 		// Without MOVE_MOUNT_BENEATH, the empty mount point shows for a moment.
-		return m.attach(snapshot.Credentials{}, overlay, directory)
+		return m.attach(snapshot.Credentials{}, overlay, directory, false)
 	}
 	return nil
 }
@@ -167,12 +169,20 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	if m.volume, err = m.backend.reopenVolume(m.id); err != nil {
 		return err
 	}
-	if err := m.openUpper(spec); err != nil {
+	if err := m.openUpper(spec, false); err != nil {
 		return err
 	}
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)
 	inherited, isAttached := m.backend.inherited[m.id]
-	if isAttached = isAttached && err == nil && device == inherited.device; isAttached {
+	if isAttached && (err != nil || device != inherited.device) {
+		// A second overlay on the same upper directory would corrupt both.
+		if root, isMounted := openDevice(inherited.path, inherited.device); isMounted {
+			unix.Close(root)
+			return apierror.New(apierror.Busy, "another program has moved or bind-mounted it to %q: move it back, or unmount that", inherited.path)
+		}
+		isAttached = false
+	}
+	if isAttached {
 		if _, upperBirth, err := statRoot(m.upper, ""); err != nil || upperBirth != birth || m.volume != nil && !m.volume.WasMounted {
 			return errors.New("the data directory was replaced while the mount was in use, so its changes are out of the executor's reach: " +
 				"copy what you need out of the mount, then discard it")
@@ -209,8 +219,10 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	}
 	if isAttached {
 		err = m.swap(overlay, directory)
-	} else {
-		err = m.attach(spec.Caller, overlay, directory)
+	} else if err = unblockMountPoint(m.target); err == nil {
+		if err = m.attach(spec.Caller, overlay, directory, false); err != nil {
+			blockMountPoint(m.target)
+		}
 	}
 	if err == nil {
 		spec.Base.MarkRemounted()

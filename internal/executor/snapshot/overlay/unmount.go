@@ -32,7 +32,8 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	} else if err := m.checkUpper(); err != nil && (check != nil || m.target == nil) {
 		return err
 	}
-	if err := snapshot.RetryWhileBusy(ctx, func() error { return checkUnused(m.target.Path, m.device) }); err != nil {
+	path := m.target.GetCurrentPath()
+	if err := snapshot.RetryWhileBusy(ctx, func() error { return checkUnused(path, m.device) }); err != nil {
 		return err
 	}
 	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
@@ -50,7 +51,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		return errors.Join(err, m.thaw())
 	}
 	if publishSuccessor == nil {
-		detachDevice(m.target.Path, m.device)
+		detachDevice(m.target.GetCurrentPath(), m.device)
 		if m.record.IsTargetCreated {
 			m.target.RemoveDirectory()
 		}
@@ -65,7 +66,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 func checkUnused(path string, device uint64) error {
 	root, ok := openDevice(path, device)
 	if !ok {
-		return nil // Another program unmounted it. Freezing still finds any writer.
+		return usage.CheckDetached(device, path)
 	}
 	err := usage.Check(root, path)
 	unix.Close(root)

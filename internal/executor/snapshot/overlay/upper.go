@@ -76,7 +76,7 @@ func (b *Backend) mayHaveChanges(mountID id.Mount) bool {
 }
 
 // openUpper opens the upper directory. In a volume it also creates it: a power loss drops it unless the run had synced something.
-func (m *mount) openUpper(spec snapshot.Spec) (err error) {
+func (m *mount) openUpper(spec snapshot.Spec, isNew bool) (err error) {
 	parent, path := m.backend.safeMounts, m.id.String()+"/upper"
 	if m.volume != nil {
 		if parent, err = m.volume.OpenRunDirectory(m.id.String()); err != nil {
@@ -93,7 +93,7 @@ func (m *mount) openUpper(spec snapshot.Spec) (err error) {
 	}
 	directory := m.backend.state.GetPath(m.id)
 	if !m.isReadOnly {
-		config := snapshot.FlusherConfig{Root: m.upper, StateDirectory: directory}
+		config := snapshot.FlusherConfig{Root: m.upper, StateDirectory: directory, IsNew: isNew}
 		if v := m.volume; v != nil {
 			config.OwnsFileSystem, config.WrapFlush = true, func(_ int, flush func() error) error { return v.GuardFlush(flush) }
 		}

@@ -6,7 +6,7 @@
 //
 //	.snapws-scratch-ID   being written or deleted: holds nothing of value
 //	the target           published
-//	.snapws-hidden-ID    out of writers' reach while an unmount or a rebase is checked
+//	.snapws-hidden-ID    out of writers' reach while an unmount or a rebase is checked; the target is then a placeholder
 package plaincopy
 
 import (
@@ -209,6 +209,9 @@ func (b *Backend) Discard(mountID id.Mount, _ string) error {
 
 // Prepare implements snapshot.Backend. A copy has nothing to prepare.
 func (*Backend) Prepare(snapshot.Base) {}
+
+// BlockTarget implements snapshot.Backend. A copy stays in place.
+func (*Backend) BlockTarget(id.Mount, string) {}
 
 // PrepareSizeLimits implements snapshot.Backend.
 func (*Backend) PrepareSizeLimits(int64) error {

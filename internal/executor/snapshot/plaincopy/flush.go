@@ -104,7 +104,9 @@ func (m *mount) checkFlushStamp() {
 	}
 }
 
-func (m *mount) openFlusher() (err error) {
-	m.flusher, err = m.backend.flushers.OpenFlusher(snapshot.FlusherConfig{Root: m.root, StateDirectory: m.backend.state.GetPath(m.id), WrapFlush: m.stampFlush})
+func (m *mount) openFlusher(isNew bool) (err error) {
+	m.flusher, err = m.backend.flushers.OpenFlusher(snapshot.FlusherConfig{
+		Root: m.root, StateDirectory: m.backend.state.GetPath(m.id), IsNew: isNew, WrapFlush: m.stampFlush,
+	})
 	return err
 }

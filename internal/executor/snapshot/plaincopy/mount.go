@@ -54,23 +54,26 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	if err := m.populate(ctx, spec); err != nil {
 		return err
 	}
-	if replaced == nil {
-		// Renaming replaces only an empty directory.
-		if err := m.rename(getScratchName(m.id), m.target.Name, 0); err != nil || snapshot.OrdersMetadata(m.root) {
+	// The changes were on disk in the replaced mount or in a checkpoint, so they must be in this one.
+	isDurable := replaced != nil || len(spec.Changes) > 0
+	if isDurable {
+		if err := m.flusher.SyncFileSystem(); err != nil {
 			return err
 		}
-		return m.flusher.SyncFileSystem() // The run's fsync would not persist the rename, and recovery deletes a scratch directory.
+		m.record.UnsyncedBoot = ""
+		if err := errors.Join(m.syncBaseDirectories(), m.backend.writeRecord(m.id, m.record)); err != nil {
+			return err
+		}
 	}
-	// The changes may have been on disk in the replaced mount, so they must be in this one.
-	if err := m.flusher.SyncFileSystem(); err != nil {
-		return err
-	}
-	m.record.UnsyncedBoot = ""
-	if err := errors.Join(m.syncBaseDirectories(), m.backend.writeRecord(m.id, m.record)); err != nil {
-		return err
+	if replaced == nil {
+		// Renaming replaces only an empty directory.
+		if err := m.rename(getScratchName(m.id), m.target.Name); err != nil || !isDurable && snapshot.OrdersMetadata(m.root) {
+			return err
+		}
+		return m.flusher.SyncFileSystem() // Recovery deletes a scratch directory, and the run's fsync may not persist the rename.
 	}
 	return replaced.end(ctx, spec.CheckReplaced, func() error {
-		err := m.rename(getScratchName(m.id), m.target.Name, unix.RENAME_NOREPLACE)
+		err := m.publish(getScratchName(m.id))
 		if err == nil {
 			_ = m.flusher.SyncFileSystem() // The rename cannot be undone now, and should be on disk before the old copy is deleted.
 		}
@@ -154,11 +157,13 @@ func openDirectory(parent int, name string) (int, error) {
 func (m *mount) openRoot(name string, spec snapshot.Spec) (err error) {
 	var stat unix.Stat_t
 	if m.root, err = openDirectory(m.target.Parent, name); err == nil {
-		err = errors.Join(unix.Fstat(m.root, &stat), m.openFlusher())
+		err = errors.Join(unix.Fstat(m.root, &stat), m.openFlusher(name == getScratchName(m.id)))
 	}
 	if err == nil {
 		m.rootID = snapshot.FileID{Device: stat.Dev, Inode: stat.Ino}
-		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher})
+		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
+			Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher, StateDirectory: m.backend.state.GetPath(m.id),
+		})
 	}
 	return err
 }
@@ -166,10 +171,11 @@ func (m *mount) openRoot(name string, spec snapshot.Spec) (err error) {
 func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 	m.isReadOnly = spec.ReadOnly
 	if m.hasName(getHiddenName(m.id)) {
-		if err := m.rename(getHiddenName(m.id), m.target.Name, unix.RENAME_NOREPLACE); err != nil {
+		if err := m.publish(getHiddenName(m.id)); err != nil {
 			return err
 		}
 	}
+	m.removeStrayPlaceholders()
 	if m.record.UnsyncedBoot != "" && m.record.UnsyncedBoot != m.backend.bootID {
 		return errors.New("the machine stopped before the snapshot was on disk, so lost data cannot be told from changes: " +
 			"copy what you need out of the directory, then discard the mount")
@@ -182,7 +188,7 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	m.checkFlushStamp()
-	if err := m.checkUnsyncedCopy(ctx); err != nil {
+	if err := errors.Join(m.scanner.RestoreModes(), m.checkUnsyncedCopy(ctx)); err != nil {
 		return err
 	}
 	return m.attachReadOnlyBind()
@@ -193,12 +199,26 @@ func (m *mount) hasName(name string) bool {
 	return err == nil && identity == m.record.Identity
 }
 
-// rename renames the mount's directory. A read-only bind mount covers it only under the target's name.
-func (m *mount) rename(from, to string, flags uint) error {
+func (m *mount) rename(from, to string) error {
+	return m.move(from, to, func() error { return unix.Renameat(m.target.Parent, from, m.target.Parent, to) })
+}
+
+func (m *mount) publish(from string) error {
+	return m.move(from, m.target.Name, func() error { return m.target.Publish(from) })
+}
+
+// removeStrayPlaceholders removes what a crash has left before or after an exchange.
+func (m *mount) removeStrayPlaceholders() {
+	m.target.RemovePlaceholder(getHiddenName(m.id))
+	m.target.RemovePlaceholder(getScratchName(m.id))
+}
+
+// move calls rename, which renames the mount's directory. A read-only bind mount covers it only under the target's name.
+func (m *mount) move(from, to string, rename func() error) error {
 	if err := m.detachReadOnlyBind(); err != nil {
 		return err
 	}
-	if err := unix.Renameat2(m.target.Parent, from, m.target.Parent, to, flags); err != nil {
+	if err := rename(); err != nil {
 		return errors.Join(snapshot.NewPathError(fmt.Sprintf("rename %q to", from), filepath.Join(filepath.Dir(m.target.Path), to), err), m.attachReadOnlyBind())
 	}
 	if err := m.attachReadOnlyBind(); err != nil {
@@ -227,7 +247,14 @@ func (m *mount) checkUnused(ctx context.Context) error {
 	if err := m.checkPublished(); err != nil {
 		return err
 	}
-	return snapshot.RetryWhileBusy(ctx, func() error { return usage.CheckChild(m.target.Parent, m.target.Path) })
+	return m.checkNameUnused(ctx, m.target.Name)
+}
+
+// checkNameUnused returns busy while the directory, which has name in the target's parent, is in use.
+func (m *mount) checkNameUnused(ctx context.Context, name string) error {
+	return snapshot.RetryWhileBusy(ctx, func() error {
+		return usage.CheckChild(m.target.Parent, filepath.Join(filepath.Dir(m.target.GetCurrentPath()), name), name != m.target.Name)
+	})
 }
 
 // Capture implements snapshot.Mount.
@@ -254,6 +281,11 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.target != nil && check == nil && publishSuccessor == nil && m.checkPublished() != nil {
+		if m.hasName(m.target.Name) { // An ancestor was renamed.
+			if err := m.checkNameUnused(ctx, m.target.Name); err != nil {
+				return err
+			}
+		}
 		return m.remove()
 	}
 	check = m.addBaseDirectories(check)
@@ -265,11 +297,10 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		return err
 	}
 	hiddenName := getHiddenName(m.id)
-	if err := m.rename(m.target.Name, hiddenName, unix.RENAME_NOREPLACE); err != nil {
+	if err := m.move(m.target.Name, hiddenName, func() error { return m.target.Hide(hiddenName) }); err != nil {
 		return err
 	}
-	hiddenPath := filepath.Join(filepath.Dir(m.target.Path), hiddenName)
-	err := snapshot.RetryWhileBusy(ctx, func() error { return usage.CheckChild(m.target.Parent, hiddenPath) })
+	err := m.checkNameUnused(ctx, hiddenName)
 	if err == nil {
 		err = m.scanner.Check(ctx, snapshot.CaptureOptions{}, check)
 	}
@@ -277,7 +308,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		err = publishSuccessor()
 	}
 	if err != nil {
-		return errors.Join(err, m.rename(hiddenName, m.target.Name, unix.RENAME_NOREPLACE))
+		return errors.Join(err, m.publish(hiddenName))
 	}
 	if err := m.remove(); err != nil {
 		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)
@@ -289,10 +320,13 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 func (m *mount) remove() error {
 	defer m.close()
 	scratchName := getScratchName(m.id)
+	if m.removeStrayPlaceholders(); m.hasName(getHiddenName(m.id)) {
+		m.target.RemovePlaceholder(m.target.Name)
+	}
 	wasPublished := false
 	for _, name := range []string{getHiddenName(m.id), m.target.Name} {
 		if m.hasName(name) {
-			if err := m.rename(name, scratchName, 0); err != nil {
+			if err := m.rename(name, scratchName); err != nil {
 				return err
 			}
 			wasPublished = true
@@ -308,7 +342,7 @@ func (m *mount) remove() error {
 	if err != nil {
 		return snapshot.NewPathError("delete the copy beside", m.target.Path, err)
 	}
-	if err := snapshot.RemoveTree(m.target.Parent, getUpdateName(m.id)); err != nil {
+	if err := snapshot.RemoveUpdateDirectory(m.target.Parent, getUpdateName(m.id)); err != nil {
 		slog.Warn("cannot delete the journal of a live rebase", "mount", m.id, "error", err)
 	}
 	return m.backend.state.Remove(m.id)
@@ -317,13 +351,13 @@ func (m *mount) remove() error {
 // removeScratch deletes the directory. What its owner may not delete stays at the target, or beside it if that is taken.
 func (m *mount) removeScratch() error {
 	parent, name := m.target.Parent, getScratchName(m.id)
-	if !snapshot.HasRestrictedOwner(parent, name) {
+	isRestricted, err := snapshot.RemoveTreeAsOwner(parent, name, m.record.Identity)
+	if err == nil && !isRestricted {
 		if m.backend.state.MoveToTrash(parent, name) == nil {
 			return nil
 		}
 		return snapshot.RemoveTree(parent, name)
 	}
-	err := snapshot.RemoveTreeAsOwner(parent, name)
 	if !errors.Is(err, fs.ErrPermission) {
 		return err
 	}

@@ -61,11 +61,9 @@ func (s *FileSet) CheckAllProcesses() error {
 	if len(s.paths) == 0 {
 		return nil
 	}
-	for _, pid := range listNames("/proc") {
-		if pid[0] <= '9' && pid != strconv.Itoa(os.Getpid()) {
-			if err := s.checkProcess(&process{pid: pid}); apierror.HasCode(err, apierror.Busy) {
-				return err
-			}
+	for _, pid := range listProcessIDs()[1:] {
+		if err := s.checkProcess(&process{pid: pid}); apierror.HasCode(err, apierror.Busy) {
+			return err
 		}
 	}
 	return nil
@@ -75,32 +73,25 @@ func (s *FileSet) checkProcess(p *process) error {
 	if len(s.paths) == 0 {
 		return nil
 	}
-	prefix := "/proc/" + p.pid + "/"
-	mappings, err := os.ReadFile(prefix + "maps")
-	if errors.Is(err, fs.ErrPermission) {
+	if _, err := os.Readlink("/proc/" + p.pid + "/cwd"); errors.Is(err, fs.ErrPermission) {
 		return apierror.New(apierror.PermissionDenied, "cannot tell which files %s has open, which needs CAP_SYS_PTRACE", p)
 	}
-	if len(mappings) == 0 { // The first thread has exited, and others may be left.
-		for _, threadID := range listNames(prefix + "task") {
-			if threadID != p.pid {
-				prefix = "/proc/" + threadID + "/"
-				mappings, _ = os.ReadFile(prefix + "maps")
-				break
+	threadIDs := listDistinctThreads(p.pid)
+	if len(threadIDs) == 0 {
+		return nil
+	}
+	for _, threadID := range threadIDs {
+		for _, link := range listLinks("/proc/" + threadID + "/") {
+			if key, err := statInode(unix.AT_FDCWD, link); err == nil && s.paths[key] != "" {
+				if !strings.Contains(link, "/fd/") {
+					return apierror.New(apierror.Busy, "%q is the working or root directory of %s, and the rebase would remove it", s.paths[key], p)
+				}
+				return apierror.New(apierror.Busy, "%q is open in %s, and the rebase must change it", s.paths[key], p)
 			}
 		}
 	}
-	links := []string{"cwd", "root"}
-	for _, descriptor := range listNames(prefix + "fd") {
-		links = append(links, "fd/"+descriptor)
-	}
-	for _, link := range links {
-		if key, err := statInode(unix.AT_FDCWD, prefix+link); err == nil && s.paths[key] != "" {
-			if !strings.HasPrefix(link, "fd/") {
-				return apierror.New(apierror.Busy, "%q is the working or root directory of %s, and the rebase would remove it", s.paths[key], p)
-			}
-			return apierror.New(apierror.Busy, "%q is open in %s, and the rebase must change it", s.paths[key], p)
-		}
-	}
+	prefix := "/proc/" + threadIDs[0] + "/"
+	mappings, _ := os.ReadFile(prefix + "maps")
 	for line := range strings.Lines(string(mappings)) {
 		if mapped := s.findMapped(prefix, line); mapped != "" {
 			return apierror.New(apierror.Busy, "%q is mapped by %s, and the rebase must change it", mapped, p)

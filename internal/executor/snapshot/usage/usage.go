@@ -3,12 +3,13 @@
 // A bind mount counts as a use. A copy of a mount that a namespace merely inherited
 // counts only while a process is inside it: every new namespace inherits all
 // mounts, so otherwise unrelated sandboxes would keep each other's mounts busy.
+// A process is inside by the identity of its files, because its namespace can show them at any path.
 package usage
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -19,10 +20,9 @@ import (
 )
 
 type request struct {
-	mountID int
-	path    string
-	isDone  bool
-	err     error
+	check  func(namespaces []*namespace) error
+	isDone bool
+	err    error
 }
 
 // Reading /proc costs as much for one directory as for many, and delays every mount
@@ -33,22 +33,76 @@ var (
 	readMutex  sync.Mutex
 )
 
-// Check returns busy if the directory, which is open as descriptor and is at path, is in use.
-// For the root of a mount it skips the processes of this namespace, which umount(2) detects faster.
-func Check(descriptor int, path string) error { return checkPath(descriptor, path, false) }
+func statMount(descriptor int) (stat unix.Statx_t, _ error) {
+	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat)
+	return stat, os.NewSyscallError("statx", err)
+}
 
-// CheckChild is Check for the directory at path in the file system of parent, even if a read-only bind mount covers it.
-func CheckChild(parent int, path string) error { return checkPath(parent, path, true) }
-
-func checkPath(descriptor int, path string, isParent bool) error {
-	var stat unix.Statx_t
-	if err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat); err != nil {
-		return os.NewSyscallError("statx", err)
+// Check returns busy if the file system whose root is open as descriptor, and is mounted at path, is in use.
+// It skips the users of that very mount, which umount(2) detects faster.
+func Check(descriptor int, path string) error {
+	stat, err := statMount(descriptor)
+	target := device{int(stat.Dev_major), int(stat.Dev_minor)}
+	if err != nil || getScanState().isOnlyMount(target) {
+		return err
 	}
-	if !isParent && stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 && getScanState().isOnlyMount(device{int(stat.Dev_major), int(stat.Dev_minor)}) {
+	return runCheck(func(namespaces []*namespace) error {
+		// An inherited copy covers the same directory as the mount itself.
+		var mountPoint location
+		if mount := namespaces[0].mounts[int(stat.Mnt_id)]; mount != nil {
+			mountPoint = namespaces[0].locateMountPoint(mount)
+		}
+		isInherited := func(n *namespace, mount *mountinfo.Info) bool { return n.locateMountPoint(mount) == mountPoint }
+		return cmp.Or(checkBindMounts(namespaces, location{target, "/"}, path, isInherited), checkFileSystemUsers(namespaces, target, path, false))
+	})
+}
+
+// CheckDetached is Check for the file system with deviceNumber, which another program has unmounted from path or moved away.
+func CheckDetached(deviceNumber uint64, path string) error {
+	target := device{int(unix.Major(deviceNumber)), int(unix.Minor(deviceNumber))}
+	return runCheck(func(namespaces []*namespace) error {
+		isInherited := func(n *namespace, mount *mountinfo.Info) bool {
+			return n != namespaces[0] && strings.HasSuffix(mount.Mountpoint, path)
+		}
+		return cmp.Or(checkBindMounts(namespaces, location{target, "/"}, path, isInherited), checkFileSystemUsers(namespaces, target, path, true))
+	})
+}
+
+// CheckChild returns busy if the directory at path, in the directory that is open as parent, is in use. A read-only bind mount may cover it.
+// isNameUnique says that no other file has its name. That also finds the users of files that were deleted, or are renamed during the check.
+func CheckChild(parent int, path string, isNameUnique bool) error {
+	stat, err := statMount(parent)
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(path)
+	return runCheck(func(namespaces []*namespace) error {
+		directory := locate(namespaces[0].mounts[int(stat.Mnt_id)], path)
+		isOwnCover := func(n *namespace, mount *mountinfo.Info) bool {
+			return !strings.HasPrefix(mount.Options, "rw") && n.locateMountPoint(mount) == directory
+		}
+		if err := checkBindMounts(namespaces, directory, path, isOwnCover); err != nil {
+			return err
+		}
+		for index, n := range namespaces {
+			for _, p := range n.processes {
+				if p.hasReference(func(r *reference) bool {
+					if p.isSelf && r.path == path { // The backend itself holds the directory open.
+						return false
+					}
+					return index == 0 && isWithin(r.path, path) || isNameUnique && strings.Contains(r.path, name) || r.isBelowDirectory(parent, name)
+				}) {
+					return apierror.New(apierror.Busy, "%q is in use by %s", path, p)
+				}
+			}
+		}
 		return nil
-	}
-	own := &request{mountID: int(stat.Mnt_id), path: path}
+	})
+}
+
+// runCheck calls check with the namespaces as they are after the call has begun. The first is this process's own.
+func runCheck(check func(namespaces []*namespace) error) error {
+	own := &request{check: check}
 	queueMutex.Lock()
 	queue = append(queue, own)
 	queueMutex.Unlock()
@@ -88,37 +142,31 @@ func isWithin(path, directory string) bool {
 	return ok && (rest == "" || rest[0] == '/' || directory == "/")
 }
 
-func isWritable(mount *mountinfo.Info) bool { return strings.HasPrefix(mount.Options, "rw") }
+func (n *namespace) locateMountPoint(mount *mountinfo.Info) location {
+	return locate(n.mounts[mount.Parent], mount.Mountpoint)
+}
 
-// check examines every namespace. The first is this process's own.
-func (r *request) check(namespaces []*namespace) error {
-	ownMounts := namespaces[0].mounts
-	mount := ownMounts[r.mountID]
-	directory, isMountRoot := locate(mount, r.path), mount != nil && mount.Mountpoint == r.path
-	// An inherited copy covers the same directory as the mount itself.
-	mountPoint := location{path: "none"}
-	if isMountRoot {
-		mountPoint = locate(ownMounts[mount.Parent], r.path)
-	}
-	// Every bind mount of a directory that its own read-only bind mount covers is read-only too, and counts nevertheless.
-	isCovered := !isMountRoot && slices.ContainsFunc(namespaces[0].mountsByDevice[directory.device], func(other *mountinfo.Info) bool {
-		return other.Mountpoint == r.path && !isWritable(other)
-	})
-	if isCovered {
-		mountPoint = directory
-	}
-	for index, n := range namespaces {
-		for _, other := range n.mountsByDevice[directory.device] {
-			if isWithin(other.Root, directory.path) && (isCovered || isWritable(other)) && locate(n.mounts[other.Parent], other.Mountpoint) != mountPoint {
-				return apierror.New(apierror.Busy, "%q is in use: it is bind-mounted at %q in the mount namespace of %s", r.path, other.Mountpoint, n.processes[0])
+// checkBindMounts returns busy if directory, which is at path, or a descendant is the root of a mount that isExempt does not accept.
+func checkBindMounts(namespaces []*namespace, directory location, path string, isExempt func(*namespace, *mountinfo.Info) bool) error {
+	for _, n := range namespaces {
+		for _, mount := range n.mountsByDevice[directory.device] {
+			if isWithin(mount.Root, directory.path) && !isExempt(n, mount) {
+				return apierror.New(apierror.Busy, "%q is in use: it is bind-mounted at %q in the mount namespace of %s", path, mount.Mountpoint, n.processes[0])
 			}
 		}
-		if isMountRoot && (index == 0 || len(n.mountsByDevice[directory.device]) == 0) {
+	}
+	return nil
+}
+
+// checkFileSystemUsers returns busy if another process refers to a file of target. Unless isDetached, it skips the namespaces that have no further mount of it.
+func checkFileSystemUsers(namespaces []*namespace, target device, path string, isDetached bool) error {
+	for index, n := range namespaces {
+		if mountCount := len(n.mountsByDevice[target]); !isDetached && !n.isPartial && (mountCount == 0 || index == 0 && mountCount == 1) {
 			continue
 		}
 		for _, p := range n.processes {
-			if p.isUsing(r.path) {
-				return apierror.New(apierror.Busy, "%q is in use by %s", r.path, p)
+			if !p.isSelf && p.hasReference(func(r *reference) bool { return r.getInode().device == target }) {
+				return apierror.New(apierror.Busy, "%q is in use by %s", path, p)
 			}
 		}
 	}
