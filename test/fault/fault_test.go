@@ -38,11 +38,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	s := startSuite(t, config)
 	s.startFileWorkers()
+	s.startJobWorkers()
 	s.waitForRecovery()
 	s.waitForFileCalls()
 	deadline := time.Now().Add(*duration)
 	s.injectFaults(selectFaults(t, *faultPattern), maxHoldTime, func() bool { return s.countFaults() >= *faultCount && time.Now().After(deadline) })
 	require.NoError(t, s.checkHistory())
+	s.checkJobs()
 	s.checkStorage()
 	if testcluster.HasPrivilege() && os.Getenv("SNAPWS_TEST_BINARY") == "" {
 		for _, executor := range s.cluster.Executors[:2] {

@@ -150,6 +150,9 @@ type History struct {
 	operations []*Operation
 	log        map[generationKey]client.Generation
 	violations []error
+
+	jobs         []*Job
+	jobSnapshots []JobSnapshot
 }
 
 // New starts a history.
