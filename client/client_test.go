@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
@@ -263,4 +264,10 @@ func TestRunNamesAMountWhoseReplyWasLost(t *testing.T) {
 	result, err := client.Run(t.Context(), "ws", RunOptions{}, nil)
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotEmpty(t, result.KeptPath)
+}
+
+func TestKeptMountHasItsRawPath(t *testing.T) {
+	encoded, err := json.Marshal(KeptMount{Path: "run-\xff"})
+	require.NoError(t, err)
+	require.Contains(t, string(encoded), `"path_base64":"cnVuLf8="`)
 }

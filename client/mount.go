@@ -46,7 +46,7 @@ type MountOptions struct {
 	// RequestID makes a repeat of the call return the first result.
 	RequestID string
 
-	isTTLOptional bool
+	isTTLOptional, isSocketOptional bool
 }
 
 // Mount describes a private snapshot. Its Path identifies it in other calls.
@@ -127,6 +127,10 @@ func (c *Client) Mount(ctx context.Context, workspace, directory string, options
 	info, err := c.sendMount(ctx, request, options)
 	if err == nil && options.SizeLimit != 0 && info.GetSizeLimit() == 0 {
 		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that has no size limits"}
+		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
+	}
+	if err == nil && options.Socket != "" && !options.isSocketOptional && len(info.GetMountSocket()) == 0 {
+		refusal := &Error{Code: ErrInvalidArgument, Message: "the executor is of a release that has no mount sockets"}
 		return Mount{}, errors.Join(refusal, c.Unmount(ctx, directory, UnmountOptions{}))
 	}
 	if err == nil && options.Cgroup != "" && !options.IsCgroupOptional && len(info.GetCgroup()) == 0 {
@@ -296,6 +300,11 @@ func (c *Client) Rebase(ctx context.Context, directory string, options RebaseOpt
 	merge, err := options.Merge.encode()
 	if err != nil {
 		return RebaseResult{}, err
+	}
+	if options.Live {
+		if err := c.requireCurrentExecutor(ctx, "the live rebase"); err != nil {
+			return RebaseResult{}, err
+		}
 	}
 	response, err := mutate(ctx, c, c.service.Rebase,
 		&pb.RebaseRequest{Directory: path, Merge: merge, Ours: encodePaths(options.Ours), Theirs: encodePaths(options.Theirs), Live: options.Live})

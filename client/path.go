@@ -90,6 +90,15 @@ func (m Mount) MarshalJSON() ([]byte, error) {
 	}{fields(m), newRawPath(m.Path)})
 }
 
+// MarshalJSON adds path_base64 if Path is not UTF-8.
+func (k KeptMount) MarshalJSON() ([]byte, error) {
+	type fields KeptMount
+	return json.Marshal(struct {
+		fields
+		rawPath
+	}{fields(k), newRawPath(k.Path)})
+}
+
 func convertChange(change *pb.PathChange) Change {
 	return Change{string(change.GetPath()), ChangeKind(change.GetKind())}
 }

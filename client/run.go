@@ -91,6 +91,11 @@ type RunResult struct {
 	Timings Timings `json:"timings"`
 }
 
+// NewRunResult returns the result of a run that has not begun. Its lists marshal as [].
+func NewRunResult() RunResult {
+	return RunResult{Skipped: []SkippedPath{}, Conflicts: []Conflict{}, Timings: Timings{}}
+}
+
 // Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
 // unless it must name a mount: the kept one after ctx has ended, or a second one that could not be removed.
 // After ErrOutcomeUnknown, call Commit on KeptPath with options.Commit.
@@ -100,20 +105,21 @@ type RunResult struct {
 // except that of an execution which a later one, or an earlier commit with the same request ID, superseded.
 // If that commit is known at the start, work is not called.
 func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, work func(context.Context, Mount) error) (result RunResult, err error) {
+	result = NewRunResult()
 	if options.Retries > 0 && options.Mount.Checkpoint != "" {
-		return RunResult{}, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with a checkpoint")
+		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with a checkpoint")
 	}
 	options.Mount.applyRunDefaults()
 	if options.Retries > 0 && options.Mount.Generation != 0 {
-		return RunResult{}, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
+		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
 			options.Mount.Generation)
 	}
 	scratchDirectory, err := encodeDirectory(cmp.Or(options.ScratchDirectory, os.TempDir())) // work may change the working directory.
 	if err != nil {
-		return RunResult{}, err
+		return result, err
 	}
 	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = string(scratchDirectory), "", ""
-	r := &run{client: c, workspace: workspace, options: options, result: RunResult{Skipped: []SkippedPath{}, Conflicts: []Conflict{}, Timings: Timings{}}}
+	r := &run{client: c, workspace: workspace, options: options, result: result}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
 	}
@@ -205,6 +211,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 
 	directory := filepath.Join(r.options.ScratchDirectory, "snapws-run-"+rand.Text()[:16])
 	if r.options.CreatesSockets {
+		r.options.Mount.isSocketOptional = true // work finds Mount.Socket empty with an executor of the previous release.
 		r.options.Mount.Socket = filepath.Join(directory+socketDirectorySuffix, "mount.sock")
 	}
 	mountContext, cancel := r.applyTimeout(ctx)

@@ -68,6 +68,11 @@ func (c *Client) UndeleteWithOptions(ctx context.Context, workspace string, opti
 		}
 		request.WorkspaceId = workspaceID.Bytes()
 	}
+	if options != (UndeleteOptions{}) {
+		if err := c.requireCurrentExecutor(ctx, "the ID and the new name of an undelete"); err != nil {
+			return Workspace{}, err
+		}
+	}
 	info, err := mutate(ctx, c, c.service.Undelete, request)
 	return convertWorkspace(info), err
 }

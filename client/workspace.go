@@ -288,6 +288,11 @@ type ExportOptions struct {
 
 // ExportWithOptions is Export with more options.
 func (c *Client) ExportWithOptions(ctx context.Context, workspace string, output io.Writer, options ExportOptions) error {
+	if !options.PreserveSetuid {
+		if err := c.requireCurrentExecutor(ctx, "the removal of set-user-ID bits, so an export needs --preserve-setuid"); err != nil {
+			return err
+		}
+	}
 	request := &pb.ExportRequest{Workspace: workspace, Generation: options.Generation, PreserveSetuid: options.PreserveSetuid}
 	return copyStream(ctx, c, c.service.Export, request, output, (*pb.ExportResponse).GetData)
 }

@@ -46,6 +46,11 @@ reach the executor's socket or other runs. That takes CAP_SYS_ADMIN or user name
 snapws run notes --merge union -- sh -c 'echo done >> log.txt'
 snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 		func(ctx context.Context, executor *client.Client, arguments []string) (err error) {
+			defer func() {
+				if _, hasReport := errors.AsType[*partialFailure](err); err != nil && !hasReport {
+					err = &partialFailure{err, runReport{RunResult: client.NewRunResult()}}
+				}
+			}()
 			spec.Argv, spec.Owner, spec.Stdout = arguments[1:], options.Mount.Owner, os.Stdout
 			if a.json {
 				spec.Stdout = os.Stderr

@@ -31,6 +31,11 @@ func (s *service) acquireForCommit(ctx context.Context, found *mount) (*mount, e
 	} else if err != nil {
 		return nil, err
 	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		// Its caller may have repeated it and gone on, and must not find it as an open request.
+		m.release()
+		return nil, apierror.New(apierror.OutcomeUnknown, "the caller left before the commit of %q began", m.directory)
+	}
 	m.awaited.Store(nil)
 	if err := m.commitState.ResolvePending(ctx); err != nil {
 		m.release()

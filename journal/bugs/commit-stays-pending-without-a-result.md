@@ -10,4 +10,4 @@
 
 **Cost.** The limit of a command is 64 KiB lower.
 
-**Test.** `TestOversizedCommitDoesNotStayPending`.
+**Test.** `TestOversizedCommitDoesNotStayPending` and `TestPendingCommitEndsOnFullDisks`.

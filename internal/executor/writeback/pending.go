@@ -106,7 +106,7 @@ func (l *CommitState) send(ctx context.Context, pending *pb.PendingCommit, pageB
 	state := l.newState()
 	state.Pending = pending
 	if err := l.update(mountstore.Update{State: state}, mountstore.Synced); err != nil {
-		return nil, err
+		return nil, l.newUnknownError(err) // A restart can find the record although its write failed.
 	}
 	result, err := l.proposePending(ctx, false)
 	if result == nil {

@@ -2,9 +2,12 @@ package writeback
 
 import (
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -116,4 +119,22 @@ func TestPendingCommitOfThePreviousReleaseKeepsItsOptions(t *testing.T) {
 		return &pb.CommitResponse{Generation: 1}, nil
 	})
 	require.EqualValues(t, 1, answer.Response.GetGeneration())
+}
+
+func TestFailedWriteOfAPendingCommitIsAnUnknownOutcome(t *testing.T) {
+	var isFailing atomic.Bool
+	store, err := mountstore.Open(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "/mirror/") {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), t.TempDir()+"/mounts")
+	require.NoError(t, err)
+	defer store.Close() //nolint:errcheck // It reports the failed write again.
+	require.NoError(t, store.Add(id.New[id.Mount](), &pb.LocalMount{Generation: 1, Workspace: &pb.WorkspaceInfo{Id: id.New[id.Workspace]().Bytes()}}))
+	l := reopenCommitState(t, New(nil, nil, nil, session.New(nil, nil), store))
+	isFailing.Store(true)
+	_, err = l.send(t.Context(), &pb.PendingCommit{Command: &pb.Command{}}, 0, nil)
+	require.True(t, apierror.HasCode(err, apierror.OutcomeUnknown), err)
+	require.True(t, reopenCommitState(t, l.Writer).HasPending(), "the primary has the record")
 }

@@ -80,6 +80,17 @@ def _encode_merge(merge: MergeMode | None) -> str:
     return _MERGE_MODES[merge]
 
 
+def _require_current_executor(feature: str) -> Operation[None]:
+    """Precede a call with an option that an executor of the previous release would ignore, as it lacks this call."""
+    try:
+        yield Call("AcknowledgeCommit", {})
+    except UnimplementedCallError as error:
+        raise InvalidArgumentError(f"the executor is of a release that lacks {feature}") from error
+    except SnapwsError as error:
+        if error.retryable:
+            raise
+
+
 def _get_path(message: Message, key: str = "path") -> str:
     return os.fsdecode(base64.b64decode(message.get(key, "")))
 
@@ -261,6 +272,9 @@ def mount(
     if size_limit and not info.size_limit:
         yield from unmount(info.path)
         raise InvalidArgumentError("the executor is of a release that has no size limits")
+    if mount_socket is not None and info.mount_socket is None:
+        yield from unmount(info.path)
+        raise InvalidArgumentError("the executor is of a release that has no mount sockets")
     if cgroup is not None and info.cgroup is None:
         yield from unmount(info.path)
         raise InvalidArgumentError("the executor is of a release that cannot freeze a cgroup")
@@ -411,6 +425,8 @@ def rebase(
         "theirs": _encode_paths(theirs),
         "live": live,
     }
+    if live:
+        yield from _require_current_executor("the live rebase")
     response = yield Call("Rebase", request, is_mutation=True)
     return results.RebaseResult(_get_generation(response), _get_skipped(response))
 
@@ -551,6 +567,8 @@ def undelete(workspace: str, *, workspace_id: str = "", new_name: str = "") -> O
         encoded_id = base64.b64encode(bytes.fromhex(workspace_id)).decode()
     except ValueError as error:
         raise InvalidArgumentError(f"workspace_id is {workspace_id!r}, expected hexadecimal digits") from error
+    if workspace_id or new_name:
+        yield from _require_current_executor("the ID and the new name of an undelete")
     yield Call("Undelete", {"workspace": workspace, "workspaceId": encoded_id, "newName": new_name}, is_mutation=True)
 
 
@@ -610,6 +628,8 @@ def export(workspace: str, output: BinaryIO, *, generation: int = 0, preserve_se
     preserve_setuid keeps the set-user-ID and set-group-ID bits of files, which any run can set.
     """
     request = {"workspace": workspace, "generation": generation, "preserveSetuid": preserve_setuid}
+    if not preserve_setuid:
+        yield from _require_current_executor("the removal of set-user-ID bits, so an export needs preserve_setuid")
     yield Call("Export", request, receive=lambda message: _write_all(output, base64.b64decode(message.get("data", ""))))
 
 
