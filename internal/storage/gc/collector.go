@@ -84,6 +84,7 @@ type Replica interface {
 type ChunkClient interface {
 	ReadChunks(ctx context.Context, workspaceID id.Workspace, minIndex uint64, refs []chunk.Ref, deliver packclient.DeliverFunc) error
 	Upload(ctx context.Context, refs []chunk.Ref, read packclient.ReadFunc) ([]*pb.Pack, error)
+	CheckChunks(ctx context.Context, record *pb.Pack, index *pack.Index, positions []int) error
 }
 
 // IndexLoader returns the indexes of packs.

@@ -60,6 +60,11 @@ func (s *markSet) add(hash chunk.Hash, isInHead bool) {
 	}
 }
 
+func (s *markSet) has(hash chunk.Hash) bool {
+	_, isMarked := s.marks[[chunk.HashSize / 2]byte(hash[:])]
+	return isMarked
+}
+
 // claim reports whether this copy of the chunk must be kept. Of a marked chunk, only the first copy must.
 func (s *markSet) claim(hash chunk.Hash) (order uint32, isKept bool) {
 	key := [chunk.HashSize / 2]byte(hash[:])
@@ -89,6 +94,8 @@ type source struct {
 	// isKept has one element per chunk of a pack. kept lists those chunks once the source is selected.
 	isKept []bool
 	kept   []keptChunk
+	// duplicates are the retained chunks whose kept copy is in another source. They are listed once the source is selected.
+	duplicates []chunk.Hash
 	// Compressed sizes: of the source, its kept chunks, its chunks of the head, and the frames that hold those.
 	storedBytes                          int64
 	liveBytes, headBytes, headFrameBytes float64
@@ -142,6 +149,8 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 		if order, isKept := marks.claim(inline.Hash); isKept {
 			source.kept = []keptChunk{{inline.Ref, order}}
 			source.addKept(order, float64(inline.EncodedSize))
+		} else if marks.has(inline.Hash) {
+			source.duplicates = []chunk.Hash{inline.Hash}
 		}
 		selected = append(selected, source)
 	}
@@ -163,6 +172,10 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 			}
 			selected = append(selected, source)
 		}
+	}
+	selected, err := p.keepNeededDuplicates(ctx, packs, selected)
+	if err != nil {
+		return nil, err
 	}
 	// Sources that need no copying go first and by themselves, so that a full disk cannot keep them.
 	var empty, copied []*source
@@ -215,6 +228,8 @@ func (p *pass) listKeptChunks(ctx context.Context, s *source, marks *markSet) er
 			ref := index.GetRef(position)
 			order, _ := marks.claim(ref.Hash)
 			s.kept = append(s.kept, keptChunk{ref, order})
+		} else if hash := index.GetRef(position).Hash; marks.has(hash) {
+			s.duplicates = append(s.duplicates, hash)
 		}
 	}
 	return nil

@@ -282,6 +282,9 @@ func (c *Cluster) LoadIndex(_ context.Context, record *pb.Pack) (*pack.Index, er
 	return c.getPack(record).index, nil
 }
 
+// CheckChunks finds no damage, because the packs are in memory.
+func (c *Cluster) CheckChunks(context.Context, *pb.Pack, *pack.Index, []int) error { return nil }
+
 // ReadChunks finds only the chunks that the workspace has inline or in a pack of the catalog.
 func (c *Cluster) ReadChunks(_ context.Context, workspaceID id.Workspace, _ uint64, refs []chunk.Ref, deliver packclient.DeliverFunc) error {
 	if err := c.intercept("ReadChunks"); err != nil {
