@@ -260,6 +260,9 @@ func (c *Client) SetRules(ctx context.Context, workspace string, rules PathRules
 
 // UpdateRules replaces the kinds of rule that are not nil in rules, in one step, and returns all of them. An empty slice clears its kind.
 func (c *Client) UpdateRules(ctx context.Context, workspace string, rules PathRules) (PathRules, error) {
+	if err := c.requireCurrentExecutor(ctx, "changes of single kinds of path rule: upgrade it first"); err != nil {
+		return PathRules{}, err
+	}
 	kept := &pb.RuleKinds{Atomic: rules.Atomic == nil, Regenerable: rules.Regenerable == nil, Exclude: rules.Exclude == nil, Merge: rules.Merge == nil}
 	stored, err := mutate(ctx, c, c.service.UpdateRules, &pb.UpdateRulesRequest{Workspace: workspace, Rules: encodeRules(rules), KeptKinds: kept})
 	return convertRules(stored), err

@@ -13,26 +13,13 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
-	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestCommitWithManyAncestorsIsSplitIntoBatches(t *testing.T) {
+// TestLeaderRefusesOnlyExcessiveAncestors sends the batches of the release's executor, which does not count them.
+func TestLeaderRefusesOnlyExcessiveAncestors(t *testing.T) {
 	t.Parallel()
-	const depth = 64
-	var directories, paths []string
-	expected := files{}
-	for chain := range manifest.MaxBatchAncestors/depth + 1 {
-		directories = append(directories, fmt.Sprintf("%03d/%s", chain, strings.Repeat("d/", depth-1)))
-		paths = append(paths, directories[chain]+"f")
-		expected[paths[chain]] = ""
-	}
 	cluster := testcluster.Start(t, testcluster.Config{})
-	w := newWorkspace(t, cluster, "mkdir -p "+strings.Join(directories, " "))
-	w.change("touch " + strings.Join(paths, " "))
-	require.Equal(t, expected, w.readHead())
-
-	// The release's executor sends those changes in one log entry.
 	self, err := identity.Load(cluster.Executors[0].IdentityDirectory)
 	require.NoError(t, err)
 	httpClient := transport.NewClient(self, identity.Storage)
@@ -40,7 +27,14 @@ func TestCommitWithManyAncestorsIsSplitIntoBatches(t *testing.T) {
 	storage, err := storageclient.New(self, httpClient)
 	require.NoError(t, err)
 	require.NoError(t, storage.Refresh(t.Context()))
-	delta := statetest.NewDelta(strings.Fields(strings.Join(paths, "= ") + "=")...)
-	_, err = storage.Submit(t.Context(), statetest.NewCommand(&pb.Commit{Payload: &pb.Payload{Delta: delta}}))
-	require.True(t, apierror.HasCode(err, apierror.LimitExceeded), err)
+	// An admitted commit reaches apply, which finds no mount.
+	for depth, expected := range map[int]apierror.Code{30: apierror.BaseExpired, 100: apierror.LimitExceeded} {
+		var texts []string
+		for index := range manifest.MaxBatchChanges {
+			texts = append(texts, fmt.Sprintf("%04d/%sf=", index, strings.Repeat("d/", depth)))
+		}
+		mount := statetest.Mount{ID: statetest.NewID(), WorkspaceID: statetest.NewID()}
+		_, err = storage.Submit(t.Context(), mount.NewCommit(statetest.NewDelta(texts...)))
+		require.True(t, apierror.HasCode(err, expected), err)
+	}
 }

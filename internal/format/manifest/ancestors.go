@@ -21,6 +21,11 @@ func (c *AncestorCounter) AddPath(path string) bool {
 	return c.count <= MaxBatchAncestors && c.byteCount <= MaxBatchAncestorBytes
 }
 
+// IsExcessive reports whether storage refuses the batch. Its bound is higher, because executors of the first release do not count ancestors.
+func (c *AncestorCounter) IsExcessive() bool {
+	return c.count > MaxAcceptedAncestors || c.byteCount > MaxAcceptedAncestorBytes
+}
+
 // IsLarge reports whether the ancestors take more than an eighth of a batch.
 func (c *AncestorCounter) IsLarge() bool {
 	return c.count > MaxBatchAncestors/8 || c.byteCount > MaxBatchAncestorBytes/8

@@ -26,6 +26,9 @@ const (
 	// Storage writes a record for each. The ancestors of one path always fit.
 	MaxBatchAncestors     = 8192
 	MaxBatchAncestorBytes = 8 << 20
+	// MaxAcceptedAncestors and MaxAcceptedAncestorBytes are the same bounds for a batch that storage receives.
+	MaxAcceptedAncestors     = 8 * MaxBatchAncestors
+	MaxAcceptedAncestorBytes = 2 * MaxBatchAncestorBytes
 	// MaxBatchesInFlight bounds, since version 2, the distance from a commit's first unstaged batch to the first that may not be sent yet.
 	MaxBatchesInFlight = 4
 	// MaxInlineBytes bounds the encoded inline chunks of one delta. More data goes into packs.

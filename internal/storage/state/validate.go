@@ -131,10 +131,10 @@ func parseDelta(delta *pb.Delta, lastPath string) ([]manifest.Entry, error) {
 func CheckAncestors(delta *pb.Delta) error {
 	var ancestors manifest.AncestorCounter
 	for _, change := range delta.GetChanges() {
-		if !ancestors.AddPath(string(change.GetEntry().GetPath())) {
+		if ancestors.AddPath(string(change.GetEntry().GetPath())); ancestors.IsExcessive() {
 			return apierror.New(apierror.LimitExceeded,
 				"the paths of a batch have more than %d parent directories, or those have more than %d bytes; an upgraded executor sends smaller batches",
-				manifest.MaxBatchAncestors, manifest.MaxBatchAncestorBytes)
+				manifest.MaxAcceptedAncestors, manifest.MaxAcceptedAncestorBytes)
 		}
 	}
 	return nil
