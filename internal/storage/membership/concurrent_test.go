@@ -1,7 +1,9 @@
 package membership_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +53,35 @@ func TestRemovalWaitsForEmptiedMembersToRebuild(t *testing.T) {
 	holders[2].Boot(packtest.NewDisk())
 	group.removeNode(holders[0], false)
 	require.NoError(t, workspace.Read(t.Context(), group.Client))
+}
+
+func TestJoinWaitsForTheRemovalOfADeadJoiningMember(t *testing.T) {
+	group := &checkedGroup{Cluster: packtest.Start(t, 4, packstore.Config{}), t: t, deadID: 5}
+	group.AddNode(pb.MemberStatus_MEMBER_STATUS_JOINING).Intercept(packtest.Drop)
+	_, member := group.StartNode()
+	_, err := membership.New(group, group.Nodes[0].Store).AddMember(t.Context(), &pb.AddMemberRequest{Member: member})
+	require.True(t, apierror.HasCode(err, apierror.Busy), err)
+}
+
+// zoneBoundGroup refuses every promotion, as the zone rule can.
+type zoneBoundGroup struct{ *checkedGroup }
+
+func (zoneBoundGroup) PromoteMember(context.Context, uint64) error {
+	return apierror.New(apierror.InvalidArgument, "one zone would hold a majority")
+}
+
+func TestJoinThatTheZoneRuleBlocksCanBeBalancedOrUndone(t *testing.T) {
+	group := &checkedGroup{Cluster: packtest.Start(t, 4, packstore.Config{}), t: t}
+	removal := &pb.RemoveMemberRequest{Name: group.AddNode(pb.MemberStatus_MEMBER_STATUS_JOINING).GetMember().GetName()}
+	controller := membership.New(zoneBoundGroup{group}, group.Nodes[0].Store)
+	group.RunUntilCleanup(controller.Run)
+	_, member := group.StartNode()
+	require.Eventually(t, func() bool {
+		_, err := controller.AddMember(t.Context(), &pb.AddMemberRequest{Member: member})
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		progress, err := controller.RemoveMember(t.Context(), removal)
+		return err == nil && progress.GetWaitingFor() == ""
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -62,6 +62,8 @@ type Controller struct {
 	packs Packs
 	// mutex makes each check and the change that depends on it one step.
 	mutex sync.Mutex
+	// isBlockedByZones is set if the zone rule refused every pending change at the last attempt. Only another change helps then.
+	isBlockedByZones bool
 	// blockReason says why Run has not completed the pending changes.
 	blockReason atomic.Pointer[string]
 }
@@ -97,6 +99,7 @@ func (c *Controller) Run(ctx context.Context) error {
 func (c *Controller) completeChanges(ctx context.Context) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.isBlockedByZones = false
 	membership, err := c.readMembership(ctx)
 	if err == nil {
 		err = c.checkBackfilled(ctx, membership)
@@ -124,6 +127,7 @@ func (c *Controller) completeChanges(ctx context.Context) error {
 		}
 		errs = append(errs, fmt.Errorf("the change of member %q: %w", member.GetName(), err))
 	}
+	c.isBlockedByZones = len(errs) > 0 && !slices.ContainsFunc(errs, func(err error) bool { return !apierror.HasCode(err, apierror.InvalidArgument) })
 	return errors.Join(errs...)
 }
 
@@ -177,14 +181,15 @@ func findPendingMember(membership *pb.Membership) *pb.Member {
 }
 
 func newPendingError(member *pb.Member) error {
-	return apierror.New(apierror.Busy, "the change of member %q is in progress; repeat this one when 'cluster status' shows only voters", member.GetName())
+	return apierror.New(apierror.Busy, "the change of member %q is in progress; wait for it, or remove that member if it is dead", member.GetName())
 }
 
 // checkJoinIsNext refuses a join during another change, unless that may need the new member:
-// any change while a disk is full, a removal while a staying member is down, or a join whose node is down.
+// any change while a disk is full or the zone rule blocks it, or a removal while a staying member is down.
+// A dead joining member must be removed first, because the zone rule would count it for the new one.
 func (c *Controller) checkJoinIsNext(ctx context.Context, membership *pb.Membership) error {
 	pending := findPendingMember(membership)
-	if pending == nil {
+	if pending == nil || c.isBlockedByZones {
 		return nil
 	}
 	running := c.packs.ListRunningMembers(ctx)
@@ -193,7 +198,7 @@ func (c *Controller) checkJoinIsNext(ctx context.Context, membership *pb.Members
 	}
 	isAnyDown := false
 	for _, member := range membership.GetMembers() {
-		if member.GetStatus() == joining && c.group.CheckRunning(ctx, member) == nil {
+		if member.GetStatus() == joining {
 			return newPendingError(member)
 		}
 		isAnyDown = isAnyDown || member.GetStatus() != leaving && redundancy.FindMember(&pb.Membership{Members: running}, member.GetId()) == nil
@@ -282,16 +287,16 @@ func (c *Controller) RemoveMember(ctx context.Context, request *pb.RemoveMemberR
 		switch member := target.Members[index]; member.GetStatus() {
 		case voter:
 			member.Status = leaving
-			if pending := findPendingMember(membership); pending != nil && c.group.CheckRunning(ctx, member) == nil {
+			if pending := findPendingMember(membership); pending != nil && !c.isBlockedByZones && c.group.CheckRunning(ctx, member) == nil {
 				err = newPendingError(pending)
 			} else if err = c.checkWritable(ctx, target, member.GetId()); err == nil {
 				err = c.group.MarkLeaving(ctx, member.GetId())
 			}
 		case joining:
-			// A learner has no leaving state, and its shards may count. A running one is promoted first.
+			// A learner has no leaving state, and its shards may count. A running one is promoted first, if the zone rule allows that.
 			// The pack stores soon stop counting a dead one, and replace its shards.
 			target.Members = slices.Delete(target.Members, index, index+1)
-			if c.group.CheckRunning(ctx, member) == nil {
+			if !c.isBlockedByZones && c.group.CheckRunning(ctx, member) == nil {
 				break
 			}
 			if err := c.checkBackfilled(ctx, target); err != nil {
