@@ -10,5 +10,6 @@ and a dead former leader would delay the recovery.
 
 **Fix.** The test holds the fourth request until the follower is killed, so no offer interferes. It then requires, in every run, that no node is asked for two downloads in a row.
 Without an election that is the earlier check, exactly one download.
+An independent review (by a model) found that this no longer covered a resume without a restart, so one later request is refused too.
 
 **Cost.** None for the product.

@@ -82,7 +82,7 @@ func TestSnapshotResumesAndHoldsBackTruncation(t *testing.T) {
 		c.propose(100)
 		return getCompactedIndex(t, leader) > 1
 	})
-	var tableCount atomic.Int64
+	var tableCount, laterTableCount atomic.Int64
 	var mutex sync.Mutex
 	var sourceIDs []uint64
 	blocked, unblock := context.WithCancel(t.Context())
@@ -96,6 +96,8 @@ func TestSnapshotResumesAndHoldsBackTruncation(t *testing.T) {
 			} else if request.URL.Path == snapshotTablePath && blocked.Err() == nil && tableCount.Add(1) > 3 {
 				<-blocked.Done() // While a request is in flight, the offer of a new leader starts no other download.
 				return false
+			} else if request.URL.Path == snapshotTablePath && blocked.Err() != nil {
+				return laterTableCount.Add(1) != 3 // The download also resumes without a restart.
 			}
 			return true
 		}))
@@ -116,6 +118,7 @@ func TestSnapshotResumesAndHoldsBackTruncation(t *testing.T) {
 	unblock()
 	c.start(wiped)
 	c.checkState(wiped)
+	require.Greater(t, laterTableCount.Load(), int64(3))
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.Equal(t, slices.Compact(slices.Clone(sourceIDs)), sourceIDs, "only another leader may start the download again")
