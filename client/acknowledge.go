@@ -11,12 +11,12 @@ import (
 const acknowledgeTimeout = 5 * time.Second
 
 // acknowledgeCommit tells the executor that the answer to request has arrived.
-// That answer is true in any case, so a failure is no error: the next commit then reports it again.
-func (c *Client) acknowledgeCommit(ctx context.Context, request *pb.CommitRequest) {
+func (c *Client) acknowledgeCommit(ctx context.Context, request *pb.CommitRequest) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), acknowledgeTimeout)
 	defer cancel()
-	_, _ = mutate(ctx, c, c.service.AcknowledgeCommit,
+	_, err := mutate(ctx, c, c.service.AcknowledgeCommit,
 		&pb.AcknowledgeCommitRequest{Directory: request.GetDirectory(), AcknowledgementId: request.GetAcknowledgementId()})
+	return err
 }
 
 // UnreportedCommit is a mount's last commit, whose result no caller had received when the mount ended.

@@ -200,7 +200,7 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 	if remote, ok := apierror.FromConnect(err); ok {
 		return &Error{
 			Code: Code(remote.Code), Message: remote.Message, Conflicts: convertAll(remote.Conflicts, convertConflict),
-			CommittedGeneration: remote.CommittedGeneration, isAnswer: true,
+			CommittedGeneration: remote.CommittedGeneration, needsAcknowledgement: remote.NeedsAcknowledgement,
 		}
 	}
 	code := connect.CodeOf(err)

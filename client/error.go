@@ -51,8 +51,8 @@ type Error struct {
 	// CommittedGeneration is 0, unless Commit found an earlier commit that was applied, and whose result no caller had received.
 	CommittedGeneration uint64
 	cause               error
-	// isAnswer says that the executor sent the error.
-	isAnswer bool
+	// needsAcknowledgement is as in pb.Error.
+	needsAcknowledgement bool
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -262,8 +262,13 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		call = c.service.CommitPaths
 	}
 	response, err := mutate(ctx, c, call, request)
-	if failure, _ := errors.AsType[*Error](err); response.GetNeedsAcknowledgement() || failure != nil && failure.isAnswer && failure.Code != ErrOutcomeUnknown {
-		c.acknowledgeCommit(ctx, request)
+	if response.GetNeedsAcknowledgement() {
+		_ = c.acknowledgeCommit(ctx, request) // The commit is saved in any case. After a failure, the next one reports it again.
+	} else if failure, _ := errors.AsType[*Error](err); failure != nil && failure.needsAcknowledgement {
+		if err := c.acknowledgeCommit(ctx, request); err != nil {
+			// A later commit could still execute under this request's options, so the refusal is not final.
+			return CommitResult{}, newError(ErrOutcomeUnknown, "the executor may still hold the request (%s), which it had answered with: %s", err, failure)
+		}
 	}
 	return convertCommitResult(response), err
 }

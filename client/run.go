@@ -246,7 +246,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	commitContext, cancel := r.applyTimeout(ctx)
 	defer cancel()
 	start = time.Now()
-	commit, err := r.client.Commit(commitContext, mount.Path, commitOptions)
+	commit, err := r.commitOwnWork(commitContext, mount.Path, commitOptions)
 	r.addTiming("commit", start)
 	if errors.Is(err, ErrOutcomeUnknown) && ctx.Err() != nil {
 		commit, err = r.recoverCanceledCommit(ctx, mount.Path, commitOptions, err)
@@ -263,6 +263,16 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	r.result.Generation, r.result.Changed, r.result.Skipped = commit.Generation, commit.Changed, commit.Skipped
 	r.result.Attempts, r.result.Replayed = r.result.Attempts+commit.Attempts, commit.Replayed
 	return mount.Path, err
+}
+
+// commitOwnWork commits again if the first call only got the answer to an earlier request, which a checkpoint or the work itself has left.
+func (r *run) commitOwnWork(ctx context.Context, path string, options CommitOptions) (CommitResult, error) {
+	commit, err := r.client.Commit(ctx, path, options)
+	isOtherWorkspace := commit.Workspace != "" && commit.Workspace != cmp.Or(options.ToFork, r.workspace)
+	if isOtherWorkspace || commit.Replayed && options.RequestID == "" || r.options.Mount.Checkpoint != "" && errors.Is(err, ErrUnavailable) {
+		return r.client.Commit(ctx, path, options)
+	}
+	return commit, err
 }
 
 // finish removes the last execution's mount unless it holds unsaved work, and the previous one's if that is superseded.

@@ -78,9 +78,10 @@ type Error struct {
 	Conflicts []*pb.Conflict
 	// LeaderID accompanies NotLeader when the leader is known.
 	LeaderID uint64
-	// CommittedGeneration is as in pb.Error.
-	CommittedGeneration uint64
-	cause               error
+	// CommittedGeneration and NeedsAcknowledgement are as in pb.Error.
+	CommittedGeneration  uint64
+	NeedsAcknowledgement bool
+	cause                error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -96,7 +97,8 @@ func New(code Code, format string, arguments ...any) *Error {
 func From(err error) *Error {
 	result := &Error{Code: Internal, Message: err.Error(), cause: err}
 	if coded, ok := errors.AsType[*Error](err); ok {
-		result.Code, result.Conflicts, result.LeaderID, result.CommittedGeneration = coded.Code, coded.Conflicts, coded.LeaderID, coded.CommittedGeneration
+		result.Code, result.Conflicts, result.LeaderID = coded.Code, coded.Conflicts, coded.LeaderID
+		result.CommittedGeneration, result.NeedsAcknowledgement = coded.CommittedGeneration, coded.NeedsAcknowledgement
 		return result
 	}
 	switch {
@@ -116,7 +118,7 @@ func ToProto(err error) *pb.Error {
 	coded := From(err)
 	return &pb.Error{
 		Code: string(coded.Code), Message: strings.ToValidUTF8(coded.Message, "\uFFFD"), Conflicts: coded.Conflicts, LeaderId: coded.LeaderID,
-		CommittedGeneration: coded.CommittedGeneration,
+		CommittedGeneration: coded.CommittedGeneration, NeedsAcknowledgement: coded.NeedsAcknowledgement,
 	}
 }
 
@@ -127,7 +129,7 @@ func FromProto(message *pb.Error) error {
 	}
 	return &Error{
 		Code: Code(message.GetCode()), Message: message.GetMessage(), Conflicts: message.GetConflicts(), LeaderID: message.GetLeaderId(),
-		CommittedGeneration: message.GetCommittedGeneration(),
+		CommittedGeneration: message.GetCommittedGeneration(), NeedsAcknowledgement: message.GetNeedsAcknowledgement(),
 	}
 }
 

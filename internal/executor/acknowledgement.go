@@ -16,6 +16,8 @@ import (
 // A concurrent commit would otherwise take the answer for one that was lost, and report it as its own.
 const acknowledgementLockTimeout = 2 * time.Second
 
+var errNotAwaited = apierror.New(apierror.NotFound, "acknowledgement_id is not that of the mount's last answer since the executor started")
+
 // An awaitedAcknowledgement stands for the last answer of Commit on a mount, until the next Commit or its acknowledgement.
 type awaitedAcknowledgement struct {
 	id string
@@ -58,8 +60,11 @@ func (m *mount) settleAnswer(ctx context.Context, acknowledgementID string, answ
 	case acknowledgementID != "":
 		awaited := &awaitedAcknowledgement{id: acknowledgementID}
 		awaited.holdsLock.Store(!isDisconnected)
-		if m.awaited.Store(awaited); answer.Response != nil {
+		if m.awaited.Store(awaited); answer.Err == nil {
 			answer.Response.NeedsAcknowledgement = true
+		} else {
+			marked := apierror.From(answer.Err)
+			marked.NeedsAcknowledgement, answer.Err = true, marked
 		}
 		if !isDisconnected {
 			time.AfterFunc(acknowledgementLockTimeout, func() {
@@ -88,7 +93,7 @@ func (s *service) AcknowledgeCommit(ctx context.Context, request *pb.Acknowledge
 	}
 	awaited := m.awaited.Load()
 	if awaited == nil || awaited.id != request.GetAcknowledgementId() {
-		return &pb.AcknowledgeCommitResponse{}, nil
+		return nil, errNotAwaited
 	}
 	if !awaited.holdsLock.Swap(false) {
 		if err := m.acquire(ctx); err != nil {
@@ -97,7 +102,7 @@ func (s *service) AcknowledgeCommit(ctx context.Context, request *pb.Acknowledge
 	}
 	defer m.release()
 	if m.isRemoved || !m.awaited.CompareAndSwap(awaited, nil) {
-		return &pb.AcknowledgeCommitResponse{}, nil
+		return nil, errNotAwaited
 	}
 	return &pb.AcknowledgeCommitResponse{}, m.commitState.Acknowledge()
 }

@@ -17,3 +17,11 @@ A client that never acknowledges keeps the old behavior after a lost reply.
 
 **Test.** `TestPlainCommitAfterALostReply`, `TestAnotherRequestAfterALostReply`, `TestResultOutlivesTheSnapshot`, `TestPendingCommitOfThePreviousReleaseKeepsItsOptions`,
 `TestCommitCommandOfARunHasAllItsOptions` and `test_refusal_stays_until_it_is_received`.
+
+**Faults of the first fix**, found by another tester (a model) and fixed:
+
+- A plain commit inherited the merge mode and `--allow-open-files` of a `--path` commit for every path. It now inherits a merge mode only for the same paths, and never the other.
+- One exit 75 of a plain commit dropped the request, so its retry had no preconditions. That call now exits 76. So does a refusal whose acknowledgement fails.
+- `commit --path` returned the result of a commit to a fork, and `run --checkpoint` took an earlier answer for its own. `run` now commits again after such an answer.
+
+Their tests are `TestPlainCommitInheritsConditionsAndNoPermissions`, `TestRefusalIsFinalOnlyOnceItIsAcknowledged` and `TestResumedRunDoesNotTakeAnEarlierAnswerForItsOwn`.

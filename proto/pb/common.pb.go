@@ -433,8 +433,10 @@ type Error struct {
 	LeaderId uint64 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// Commit: the generation of the mount's earlier commit, which was applied although no caller had received its result.
 	CommittedGeneration uint64 `protobuf:"varint,5,opt,name=committed_generation,json=committedGeneration,proto3" json:"committed_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Commit: the mount keeps the request until AcknowledgeCommit.
+	NeedsAcknowledgement bool `protobuf:"varint,6,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -500,6 +502,13 @@ func (x *Error) GetCommittedGeneration() uint64 {
 		return x.CommittedGeneration
 	}
 	return 0
+}
+
+func (x *Error) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
 }
 
 // Globs that a workspace adds to the default path rules.
@@ -918,13 +927,14 @@ const file_common_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2\x1f.snapws.v1.Conflict.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
 	"\tconflicts\x18\x03 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12\x1b\n" +
 	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x121\n" +
-	"\x14committed_generation\x18\x05 \x01(\x04R\x13committedGeneration\"\xa8\x01\n" +
+	"\x14committed_generation\x18\x05 \x01(\x04R\x13committedGeneration\x123\n" +
+	"\x15needs_acknowledgement\x18\x06 \x01(\bR\x14needsAcknowledgement\"\xa8\x01\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +

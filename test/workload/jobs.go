@@ -69,7 +69,7 @@ type jobExecution struct {
 	job     *history.Job
 	record  *history.Execution
 	options client.CommitOptions
-	// isAnswered is set once a commit has had another result than an unknown outcome, which its client then acknowledges.
+	// isAnswered is set once the client may have sent an acknowledgement.
 	isAnswered bool
 	// isRebased is set once a rebase was sent. A commit with the job's options is then conditional only while the executor has the first.
 	isRebased bool
@@ -127,7 +127,8 @@ func (e *jobExecution) commit(ctx context.Context, name string, options client.C
 	if err == nil {
 		e.job.Generations = append(e.job.Generations, result.Generation)
 	}
-	e.isAnswered, e.record.IsDenied = e.isAnswered || !errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, client.ErrConflict)
+	e.isAnswered = e.isAnswered || !errors.Is(err, client.ErrOutcomeUnknown) || strings.Contains(err.Error(), "may still hold the request")
+	e.record.IsDenied = errors.Is(err, client.ErrConflict)
 	return err
 }
 

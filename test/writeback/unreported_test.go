@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -306,4 +307,73 @@ func TestKeyedMountWaitsForItsRecovery(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []any{true, ""}, []any{mount.Replayed, mount.Problem})
 	require.Equal(t, files{"a": "1\n"}, r.readFiles())
+}
+
+func TestPlainCommitInheritsConditionsAndNoPermissions(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	lossyClient := newClientWithoutReplies(t, cluster)
+
+	w := newWorkspace(t, cluster, "echo 1 > input")
+	r := w.mount(0, "cp input output; echo ours >> input")
+	w.change("echo theirs >> input")
+	r.interruptCommit(lossyClient, client.CommitOptions{Paths: []string{"output"}, Merge: client.MergeUnion}).failCommit(plain, client.ErrConflict)
+
+	// A retryable failure of a plain commit keeps the request for its retry.
+	w = newWorkspace(t, cluster, "echo 1 > input")
+	r = w.mount(0, "cp input output")
+	w.change("echo 2 > input")
+	file, err := os.OpenFile(filepath.Join(r.Path, "output"), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	r.commitWithoutReply(lossyClient, guardedJob).failCommit(plain, client.ErrOutcomeUnknown)
+	require.NoError(t, file.Close())
+	r.failCommit(plain, client.ErrConflict)
+
+	// The result of a commit to a fork does not answer one of paths.
+	selection := client.CommitOptions{Paths: []string{"output"}}
+	r.commitWithoutReply(lossyClient, client.CommitOptions{ToFork: w.name + "-fork"}).failCommit(selection, client.ErrUnavailable)
+	require.Equal(t, w.name, r.commit(selection).Workspace)
+}
+
+func TestRefusalIsFinalOnlyOnceItIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w := newWorkspace(t, cluster, "echo 1 > input")
+	r := w.mount(0, "cp input output")
+	w.change("echo 2 > input")
+	unacknowledgingClient := newProxiedClient(t, cluster, func(response *http.Response) error {
+		if strings.HasSuffix(response.Request.URL.Path, "/AcknowledgeCommit") {
+			return http.ErrAbortHandler
+		}
+		return nil
+	})
+	r.commitWithoutReply(unacknowledgingClient, guardedJob).failCommit(guardedJob, client.ErrConflict)
+}
+
+func TestResumedRunDoesNotTakeAnEarlierAnswerForItsOwn(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	lossyClient := newClientWithoutReplies(t, cluster)
+	resume := func(w *workspace, checkpoint client.CheckpointResult, commit client.CommitOptions) error {
+		options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Mount: client.MountOptions{Checkpoint: checkpoint.ID}, Commit: commit}
+		_, err := w.getClient(1).Run(t.Context(), w.name, options, func(_ context.Context, mount client.Mount) error {
+			return os.WriteFile(filepath.Join(mount.Path, "later"), nil, 0o644)
+		})
+		return err
+	}
+	for _, commit := range []client.CommitOptions{plain, {RequestID: "resumed"}} {
+		w := newWorkspace(t, cluster, "")
+		r := w.mount(0, "echo 1 > output").commitWithoutReply(lossyClient, client.CommitOptions{ToFork: w.name + "-fork"})
+		checkpoint, err := r.client.Checkpoint(t.Context(), r.Path, client.CheckpointOptions{})
+		require.NoError(t, err)
+		require.NoError(t, resume(w, checkpoint, commit))
+		require.Contains(t, w.readHead(), "later")
+	}
+
+	w := newWorkspace(t, cluster, "echo 1 > input")
+	r := w.mount(0, "cp input output").interruptCommit(lossyClient, guardedJob)
+	checkpoint, err := r.client.Checkpoint(t.Context(), r.Path, client.CheckpointOptions{})
+	require.NoError(t, err)
+	r.commit(guardedJob)
+	requireCode(t, resume(w, checkpoint, plain), client.ErrAlreadyExists)
 }

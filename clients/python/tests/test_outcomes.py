@@ -128,3 +128,24 @@ def test_with_block_reports_a_mount_whose_directory_is_gone(client, workspace, f
     with pytest.raises(snapws.NotFoundError) as failure, client.mount(workspace) as mount:
         write_output(mount)
     assert failure.value.kept_path == mount.path
+
+
+def test_refusal_is_final_only_once_it_is_acknowledged(client, workspace, fail_next_reply):
+    mount = client.mount(workspace)
+    write_output(mount)
+    change_file(client, workspace, "output")
+    fail_next_reply("AcknowledgeCommit", snapws.UnavailableError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError):
+        mount.commit()
+    with pytest.raises(snapws.ConflictError):
+        mount.commit()
+
+
+@pytest.mark.parametrize("commit", [{}, {"request_id": "resumed"}])
+def test_resumed_run_does_not_take_an_earlier_answer_for_its_own(client, workspace, fail_next_reply, commit):
+    mount = client.mount(workspace)
+    fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError):
+        mount.commit(to_fork=f"{workspace}-fork")
+    result = client.run(workspace, write_output, mount={"checkpoint": mount.checkpoint().checkpoint}, commit=commit)
+    assert (result.generation, result.kept_path) == (2, None)

@@ -48,12 +48,13 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 		isOpen := open != nil && open.GetRequest().GetRequestKey() == request.GetRequestKey()
 		return Answer{response, err, err == nil && isOpen}
 	}
-	earlier := l.state.GetUnreported()
+	earlier, lacksOptions := l.state.GetUnreported(), false
 	if open != nil {
 		if err := l.checkOpenRequest(open, request); err != nil {
 			return Answer{nil, addEarlierOutcome(err, earlier), true}
 		}
-		request = inheritOptions(request, open.GetRequest())
+		merged := inheritOptions(request, open.GetRequest())
+		request, lacksOptions = merged, !hasConditionsOf(request, merged)
 	}
 	if err := l.openRequest(request); err != nil {
 		if open != nil || earlier != nil {
@@ -65,8 +66,8 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 	if err == nil {
 		return l.closeRequest(request, response)
 	}
-	if code := apierror.From(err).Code; code.IsRetryable() && earlier != nil && request.GetRequestKey() == "" {
-		// This may be a repeat of the earlier commit, of which a retryable error would be untrue.
+	if code := apierror.From(err).Code; code.IsRetryable() && (lacksOptions || earlier != nil && request.GetRequestKey() == "") {
+		// A retry needs the open request to stay. Or this may be a repeat of the earlier commit, of which a retryable error would be untrue.
 		err = apierror.New(apierror.OutcomeUnknown, "%w", err)
 	}
 	return Answer{nil, addEarlierOutcome(err, earlier), !apierror.HasCode(err, apierror.OutcomeUnknown)}
@@ -96,8 +97,12 @@ func (l *CommitState) reportOutcome(request *pb.CommitRequest, recoveryErr error
 	}
 	response := proto.CloneOf(outcome.GetResponse())
 	endsCall := response.GetReplayed() || outcome.GetToFork() != ""
+	first := &pb.CommitRequest{RequestKey: outcome.GetRequestKey(), ToFork: outcome.GetToFork()}
+	if key != "" && outcome.GetToFork() == "" {
+		first.Paths = request.GetPaths() // The key says that they are the same.
+	}
 	switch {
-	case key != "" && key != outcome.GetRequestKey(), request.GetToFork() != "" && request.GetToFork() != outcome.GetToFork():
+	case key != "" && key != outcome.GetRequestKey(), isAnotherRequest(request, first):
 		err := apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one, whose result no caller had received; repeat it")
 		return Answer{nil, addEarlierOutcome(err, outcome), true}, endsCall
 	case key != "":
@@ -168,13 +173,23 @@ func isAnotherRequest(request, first *pb.CommitRequest) bool {
 		len(paths) > 0 && !slices.EqualFunc(paths, first.GetPaths(), slices.Equal)
 }
 
-// inheritOptions returns request with the preconditions of first, and with each other option of first that it does not set.
-// It keeps its own paths, because its success says that those are saved.
+// hasConditionsOf reports whether request has the key, the fork target and the preconditions of merged, which inheritOptions made of it.
+func hasConditionsOf(request, merged *pb.CommitRequest) bool {
+	own := inheritOptions(request, nil)
+	return own.GetRequestKey() == merged.GetRequestKey() && request.GetToFork() == merged.GetToFork() &&
+		own.GetRequireHead() == merged.GetRequireHead() && len(own.GetRequireUnchanged()) == len(merged.GetRequireUnchanged())
+}
+
+// inheritOptions returns request with the preconditions of first, and with the other options of first that it does not set.
+// It keeps its own paths, because its success says that those are saved. So it inherits no permission that would cover
+// more than first did: neither the merge mode of other paths, nor the open files of an earlier moment.
 func inheritOptions(request, first *pb.CommitRequest) *pb.CommitRequest {
 	merged := proto.CloneOf(request)
 	merged.RequestKey, merged.ToFork = cmp.Or(request.GetRequestKey(), first.GetRequestKey()), first.GetToFork()
 	merged.Message, merged.Author = cmp.Or(request.GetMessage(), first.GetMessage()), cmp.Or(request.GetAuthor(), first.GetAuthor())
-	merged.Merge, merged.AllowOpenFiles = cmp.Or(request.GetMerge(), first.GetMerge()), request.GetAllowOpenFiles() || first.GetAllowOpenFiles()
+	if slices.EqualFunc(request.GetPaths(), first.GetPaths(), slices.Equal) {
+		merged.Merge = cmp.Or(request.GetMerge(), first.GetMerge())
+	}
 	merged.RequireHead = request.GetRequireHead() || first.GetRequireHead()
 	merged.RequireUnchanged = slices.Concat(request.GetRequireUnchanged(), first.GetRequireUnchanged())
 	slices.SortFunc(merged.RequireUnchanged, slices.Compare)

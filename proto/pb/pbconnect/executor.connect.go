@@ -167,8 +167,8 @@ type ExecutorServiceClient interface {
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
 	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
-	// Confirms that the caller has the answer to a Commit with acknowledgement_id: a response with needs_acknowledgement, or any
-	// error but outcome_unknown. Until then, the mount's next Commit reports that result, or executes under that request's options.
+	// Confirms that the caller has the response or the error of a Commit, if that has needs_acknowledgement.
+	// Until then, the mount's next Commit reports that result, or executes under that request's options.
 	AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
 	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
 	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)
@@ -972,8 +972,8 @@ type ExecutorServiceHandler interface {
 	Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
 	// Commit for a request with paths. An older executor refuses this call, whereas its Commit would save everything.
 	CommitPaths(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error)
-	// Confirms that the caller has the answer to a Commit with acknowledgement_id: a response with needs_acknowledgement, or any
-	// error but outcome_unknown. Until then, the mount's next Commit reports that result, or executes under that request's options.
+	// Confirms that the caller has the response or the error of a Commit, if that has needs_acknowledgement.
+	// Until then, the mount's next Commit reports that result, or executes under that request's options.
 	AcknowledgeCommit(context.Context, *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error)
 	// Returns the result that storage has recorded for a commit's request_key. A recorded refusal is the call's error.
 	LookupCommit(context.Context, *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error)

@@ -360,8 +360,11 @@ def commit(
     try:
         response = yield Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
     except SnapwsError as error:
-        if not isinstance(error, OutcomeUnknownError):
-            yield Shielded(_acknowledge_commit(request), error, is_bounded=True)
+        if error._needs_acknowledgement and not (yield Shielded(_acknowledge_commit(request), error, is_bounded=True)):
+            # A later commit could still execute under this request's options, so the refusal is not final.
+            raise OutcomeUnknownError(
+                f"the executor may still hold the request, which it had answered with: {error}"
+            ) from error
         raise
     result = _decode_commit(response)
     if response.get("needsAcknowledgement"):
@@ -375,10 +378,13 @@ def commit(
     return result
 
 
-def _acknowledge_commit(request: Message) -> Operation[None]:
-    """The commit's answer is true in any case. After a failure, the next commit reports it again."""
-    with contextlib.suppress(SnapwsError):
+def _acknowledge_commit(request: Message) -> Operation[bool]:
+    """Return whether the executor has forgotten the commit. Otherwise the next one reports its answer again."""
+    try:
         yield Call("AcknowledgeCommit", {key: request[key] for key in ("directory", "acknowledgementId")})
+    except SnapwsError:
+        return False
+    return True
 
 
 def _decode_commit(response: Message) -> results.CommitResult:

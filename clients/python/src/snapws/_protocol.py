@@ -459,6 +459,7 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
     if isinstance(error, errors.ConflictError):
         error.conflicts = conflicts
     error.committed_generation = fields.integers.get(5, 0)
+    error._needs_acknowledgement = bool(fields.integers.get(6))
     return error
 
 

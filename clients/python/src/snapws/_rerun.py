@@ -241,8 +241,24 @@ class _Run:
     def _commit(self, mount: MountInfo, reservation: Reservation | None, is_last: bool) -> Operation[CommitResult]:
         if self._mount_options.get("read_only"):
             return CommitResult(self._workspace, mount.generation, False, 0, [], False)
-        commit = operations.commit(mount.path, reservation=reservation, provisional=not is_last, **self._commit_options)
-        return (yield from _restart_timeout(commit))
+        options = self._commit_options
+
+        def send_commit() -> Operation[CommitResult]:
+            return _restart_timeout(
+                operations.commit(mount.path, reservation=reservation, provisional=not is_last, **options)
+            )
+
+        # The first call can get the answer to an earlier request, which a checkpoint or the work itself has left.
+        try:
+            result = yield from send_commit()
+        except errors.UnavailableError:
+            if not mount.checkpoint:
+                raise
+        else:
+            is_own_workspace = result.workspace == (options.get("to_fork") or self._workspace)
+            if is_own_workspace and (options.get("request_id") or not result.replayed):
+                return result
+        return (yield from send_commit())
 
     def _replace_kept_mount(self, path: Path | None) -> Operation[None]:
         superseded, self.kept_path = self.kept_path, path

@@ -16,6 +16,7 @@ class SnapwsError(Exception):
     """The mount that a run or a with block left in place, because it may hold unsaved work."""
     committed_generation: int = 0
     """The generation of a commit that was applied before this error, and whose result the caller has not received."""
+    _needs_acknowledgement: bool = False
 
 
 class NotFoundError(SnapwsError):
