@@ -3,6 +3,8 @@ package client
 import (
 	"encoding/json"
 	"os"
+	"path/filepath"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/quillfern/snapws/internal/platform/localpath"
@@ -115,16 +117,31 @@ func encodePaths(paths []string) [][]byte {
 	return convertAll(paths, func(path string) []byte { return []byte(path) })
 }
 
-// encodeDirectory resolves a local directory against the working directory, which the executor does not share.
+// encodeDirectory makes a local directory absolute, because the executor does not share the working directory.
+// It leaves a symbolic link before a ".." to the executor, which refuses one that a run controls.
 func encodeDirectory(directory string) ([]byte, error) {
+	resolved, err := resolveDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	if workingDirectory, err := syscall.Getwd(); err == nil && !filepath.IsAbs(directory) {
+		directory = workingDirectory + "/" + directory
+	}
+	if filepath.IsAbs(directory) && filepath.Clean(directory) != resolved {
+		return []byte(directory), nil
+	}
+	return []byte(resolved), nil
+}
+
+func resolveDirectory(directory string) (string, error) {
 	if directory == "" {
-		return nil, newError(ErrInvalidArgument, "directory is empty")
+		return "", newError(ErrInvalidArgument, "directory is empty")
 	}
 	absolute, err := localpath.MakeAbsolute(directory)
 	if err != nil {
-		return nil, newError(ErrInvalidArgument, "resolve directory %q: %w", directory, err)
+		return "", newError(ErrInvalidArgument, "resolve directory %q: %w", directory, err)
 	}
-	return []byte(absolute), nil
+	return absolute, nil
 }
 
 // checkNotWorkingDirectory refuses to mount on this process's empty working directory, in which it would then miss the snapshot.

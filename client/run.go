@@ -114,11 +114,11 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
 			options.Mount.Generation)
 	}
-	scratchDirectory, err := encodeDirectory(cmp.Or(options.ScratchDirectory, os.TempDir())) // work may change the working directory.
+	scratchDirectory, err := resolveDirectory(cmp.Or(options.ScratchDirectory, os.TempDir())) // work may change the working directory.
 	if err != nil {
 		return result, err
 	}
-	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = string(scratchDirectory), "", ""
+	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = scratchDirectory, "", ""
 	r := &run{client: c, workspace: workspace, options: options, result: result}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err

@@ -234,6 +234,7 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 		return nil, err
 	}
 	defer plan.Close()
+	next.record.MovedBytes = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes)
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"strings"
 	"sync"
@@ -234,10 +235,13 @@ func (s *service) mountSnapshot(ctx context.Context, i *instance, spec snapshot.
 }
 
 func (s *service) newSpec(i *instance) snapshot.Spec {
-	record := i.record
+	record, sizeLimit := i.record, i.record.GetSizeLimit()
+	if sizeLimit > 0 {
+		sizeLimit += min(record.GetMovedBytes(), math.MaxInt64-sizeLimit)
+	}
 	return snapshot.Spec{
 		ID: i.id, Target: string(record.GetDirectory()), Base: i.view, ReadOnly: record.GetReadOnly(), HasDeadLower: record.GetLazy(),
-		UID: record.GetOwner().GetUid(), GID: record.GetOwner().GetGid(), SizeLimit: record.GetSizeLimit(),
+		UID: record.GetOwner().GetUid(), GID: record.GetOwner().GetGid(), SizeLimit: sizeLimit,
 		TracksFiles: len(record.GetWorkspace().GetRules().GetExclude()) > 0,
 		// A resumed mount starts with changes even if it is read-only, and can inherit exempt bytes.
 		IsUpdatable: len(record.GetCgroup()) > 0 || record.GetCheckpoint() != "", ExemptBytes: i.commitState.GetRebased().GetExemptBytes(),

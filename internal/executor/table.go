@@ -308,7 +308,7 @@ func cleanDirectory(clientDirectory []byte) (string, error) {
 		return "", apierror.New(apierror.InvalidArgument, "directory %q must be an absolute path without NUL", directory)
 	}
 	if strings.Contains(directory+"/", "/../") {
-		return "", apierror.New(apierror.InvalidArgument, "directory %q has a \"..\" component, whose meaning depends on symbolic links; resolve it first", directory)
+		return directory, nil // Its meaning depends on symbolic links, which the caller resolves.
 	}
 	return filepath.Clean(directory), nil
 }

@@ -20,9 +20,10 @@ func TestUnfinishedMountsCannotNest(t *testing.T) {
 	}
 }
 
-func TestDirectoryWithAParentComponentIsRefused(t *testing.T) {
-	_, err := cleanDirectory([]byte("/app/current/../mount"))
-	require.True(t, apierror.HasCode(err, apierror.InvalidArgument), err)
-	_, err = cleanDirectory([]byte("/app/..mount"))
-	require.NoError(t, err)
+func TestParentComponentIsNotRemovedAsText(t *testing.T) {
+	for path, expected := range map[string]string{"/app/current/../mount": "/app/current/../mount", "/app//..mount": "/app/..mount"} {
+		actual, err := cleanDirectory([]byte(path))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }

@@ -12,9 +12,10 @@ A live rebase, which had the same fault, refuses to change such entries. `snapsh
 
 The first version still deleted whatever the run had renamed to `.snapws-update-ID`. That directory now has a marker, and is emptied only through its descriptor.
 
-**Cost.** Not measured. A copy with another owner is deleted before `unmount` returns. Directories that root creates in such a copy stay behind if they have entries,
-and files that its owner cannot read block the commit. A mount's path can no longer lead through a link in `/proc`.
+It also left behind every directory that root had filled inside the copy. A foreign entry that the owner may read, and that is newer than the copy, is now deleted, since nothing tells it from one that was created in place.
 
-**Not covered.** Links inside another executor's mount, or below a bind mount of a copy's subdirectory.
+**Cost.** Not measured. A copy with another owner is deleted before `unmount` returns. Files that its owner cannot read block the commit. A mount's path can no longer lead through a link in `/proc`.
+
+**Not covered.** What is kept is only logged, and a purge does not know of it. Links inside another executor's mount, or below a bind mount of a copy's subdirectory.
 
 **Tests.** `TestCopyHasOnlyThePermissionsOfItsOwner` and `TestLinkInsideAMountIsNotFollowed` in `test/isolation`.

@@ -16,18 +16,19 @@ except the copy's first flush, which only logged them.
   so one failure makes every open mount ask, and so does a shutdown.
 - A recovered copy is checked against its base if its first flush never finished, and against the ctime that its root had at its last flush.
 - A recovered copy asks storage for forgotten commits before it reports no changes.
+- After a reboot, an uncommitted file that looks torn is refused until it is touched (`snapshot/tornfiles.go`). Refusing every uncommitted file would also refuse those that the run had synced.
 - A live rebase syncs its journal before it returns.
 
 **Rejected.** A boot ID misses a failed writeback. `syncfs` for every commit on a shared file system took 0.1 to 15 s on a machine at a load of 240, so small commits call `fsync`.
 A time instead of a set of flushed versions misses an old unsynced file whose directory is moved into the mount.
 
 **What the first version got wrong**, as a second tester showed. It took `fsync` for proof, which does not report an error that the run's own `fsync` has seen; small commits now read their files back with `O_DIRECT`.
-And a descriptor's first `syncfs` reported another program's error from long before the mount; a new mount now consumes that first, unless one did within 10 s.
+It did not flush a symbolic link whose time alone had changed. And a descriptor's first `syncfs` reported another program's error from long before the mount; a new mount now consumes that first, unless one did within 10 s.
 
 **Cost.** Each commit waits for the disk once more, and a large one for all of its data.
 A copy needs storage for its first unchanged `commit` or `unmount` after a restart. One failed write makes all copies and unlimited overlays on that file system unable to commit.
 
-**Not covered.** An error that another program's `syncfs` has seen while the executor was dead, which can damage only uncommitted edits. A `rebase` of a copy whose data directory
+**Not covered.** An unsynced, uncommitted edit that is torn without a trace: an empty new file, or a prefix that is no shorter than the saved file. An error that another program's `syncfs` has seen while the executor was dead, which can damage only uncommitted edits. A `rebase` of a copy whose data directory
 is older than its last commit brings back a file that this commit added and the run then deleted.
 
 **Tests.** `test/fault/powerloss_test.go`, on ext4, XFS and Btrfs; `TestPowerLossDuringALiveRebaseLeavesOneGeneration`. In the fault suite, a mount whose edits were all committed must have no changes after a power loss.

@@ -45,7 +45,9 @@ type LocalMount struct {
 	CreatorGroups []uint32          `protobuf:"varint,15,rep,packed,name=creator_groups,json=creatorGroups,proto3" json:"creator_groups,omitempty"`
 	MountedNs     int64             `protobuf:"varint,16,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
 	SizeLimit     int64             `protobuf:"varint,17,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
-	MountSocket   []byte            `protobuf:"bytes,18,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
+	// The files of the base that the run had only moved or given another mode, and that a rebase or a resume has copied. They do not count against size_limit.
+	MovedBytes  int64  `protobuf:"varint,80,opt,name=moved_bytes,json=movedBytes,proto3" json:"moved_bytes,omitempty"`
+	MountSocket []byte `protobuf:"bytes,18,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
 	// Empty if storage had none for the generation.
 	KeyedDigest []byte `protobuf:"bytes,19,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
 	DigestKey   []byte `protobuf:"bytes,20,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
@@ -220,6 +222,13 @@ func (x *LocalMount) GetMountedNs() int64 {
 func (x *LocalMount) GetSizeLimit() int64 {
 	if x != nil {
 		return x.SizeLimit
+	}
+	return 0
+}
+
+func (x *LocalMount) GetMovedBytes() int64 {
+	if x != nil {
+		return x.MovedBytes
 	}
 	return 0
 }
@@ -1016,7 +1025,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\x8b\t\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xac\t\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1041,7 +1050,9 @@ const file_mount_proto_rawDesc = "" +
 	"\n" +
 	"mounted_ns\x18\x10 \x01(\x03R\tmountedNs\x12\x1d\n" +
 	"\n" +
-	"size_limit\x18\x11 \x01(\x03R\tsizeLimit\x12!\n" +
+	"size_limit\x18\x11 \x01(\x03R\tsizeLimit\x12\x1f\n" +
+	"\vmoved_bytes\x18P \x01(\x03R\n" +
+	"movedBytes\x12!\n" +
 	"\fmount_socket\x18\x12 \x01(\fR\vmountSocket\x12!\n" +
 	"\fkeyed_digest\x18\x13 \x01(\fR\vkeyedDigest\x12\x1d\n" +
 	"\n" +

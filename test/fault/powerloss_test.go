@@ -104,9 +104,10 @@ func TestPowerLossKeepsTheFilesOfACommit(t *testing.T) {
 	runOnEachDisk(t, func(f *diskFixture) {
 		path := f.mountOnDisk("run")
 		f.disk.syncFiles()
-		// The second script changes no content, but replaces an inode.
+		// The later scripts change no content, but replace an inode, or change one that cannot be opened.
 		for _, script := range []string{
 			"echo new >>edited; rm deleted; mkdir -p d/e; seq 9999 >d/e/added; ln -s edited link", "echo old >kept/new; mv kept/new kept/file",
+			"touch -h -d 2001-01-01 link",
 		} {
 			f.runScript(path, script)
 			saved, err := f.commit(path)
@@ -318,4 +319,26 @@ func TestFailedWritebackOfTheCacheReachesNoNewMount(t *testing.T) {
 	f.failWriteback(thin, []string{"--file-system", thin.mountPoint}, segments...)
 	f.runScript(f.executor.DataDirectory, "for segment in cache/*/*.segment; do dd if=$segment iflag=nocache count=0 status=none; done")
 	f.runScript(source, "cmp large "+f.Mount(f.executor, "large", client.MountOptions{ReadOnly: true}).Path+"/large")
+}
+
+func TestEditThatAPowerLossToreIsNotCommitted(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.disk.syncFiles()
+		// The last command persists the metadata so far. No data was synced.
+		f.runScript(path, "echo new >temporary; mv temporary edited; echo more >>kept/file; touch other; sync other")
+		f.cutPower()
+		f.reboot()
+		if _, err := f.commit(path); err != nil {
+			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+		}
+		head := f.mountHead()
+		require.Contains(f.t, []string{"old\n", "new\n"}, f.runScript(head, "cat edited"))
+		require.Contains(f.t, []string{"old\n", "old\nmore\n"}, f.runScript(head, "cat kept/file"))
+		f.executor.Kill()
+		f.executor.Restart()
+		f.runScript(path, "touch -a edited kept/file temporary")
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+	})
 }

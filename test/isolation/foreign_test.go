@@ -9,6 +9,7 @@ import (
 
 // moveForeignDirectory lets the run move a directory of root into its mount.
 const moveForeignDirectory = `mkdir -p home/project/foreign; echo secret >home/project/foreign/file; chown 54321 home home/project
+sleep 0.02 # Longer than a tick of the clock of birth times.
 snapws create $WS; snapws mount $WS run --owner 54321:54321 $FLAGS; $AS_USER mv home/project run
 `
 
@@ -24,9 +25,10 @@ func TestCopyHasOnlyThePermissionsOfItsOwner(t *testing.T) {
 				snapws commit run`)
 		},
 		"unmount": func(_ *testing.T, f *fixture) {
-			f.runScript("FLAGS=; " + moveForeignDirectory + `$AS_USER sh -c 'mkdir run/own; touch run/own/file; chmod 0 run/own'; touch run/deletable
+			f.runScript("FLAGS=; " + moveForeignDirectory + `$AS_USER sh -c 'mkdir run/own; touch run/own/file; chmod 0 run/own'
+				touch run/deletable; mkdir -p run/own-of-root/d; touch run/own-of-root/d/file; ln -s file run/own-of-root/d/link
 				snapws unmount run --discard
-				test "$(find run -type f)" = run/project/foreign/file; test ! -e run/own`)
+				test "$(find run -type f)" = run/project/foreign/file; test "$(ls run)" = project`)
 		},
 		"sibling": func(_ *testing.T, f *fixture) {
 			f.runScript(`snapws create $WS; mkdir -m 700 private; touch private/file
@@ -55,6 +57,7 @@ func TestLinkInsideAMountIsNotFollowed(t *testing.T) {
 			refuses() { snapws --json "$@" | grep 'symbolic link inside the mount'; }
 			for root in run alias; do
 				refuses create new --from $root/d/output
+				refuses create new --from $root/deps/../private
 				refuses mount $WS $root/deps
 				refuses mount $WS third --mount-socket $root/deps/socket
 				refuses unmount $root/neighbor --discard

@@ -257,7 +257,7 @@ func (c *Capture) Flush(ctx context.Context) error {
 	}
 }
 
-// A dirtyInode is a file or directory that no flush has covered in its captured version.
+// A dirtyInode is a path that no flush has covered in its captured version.
 type dirtyInode struct {
 	path string
 	node *node
@@ -298,10 +298,10 @@ func (f *Flusher) flushTree(root *node) error {
 }
 
 // listDirtyInodes appends those at and below n, whose parent is at parentPath, and returns the number of nodes.
-// A symbolic link or a whiteout is synced with its directory.
+// A whiteout is synced with its directory. A symbolic link cannot be opened, so it takes a syncfs.
 func (f *Flusher) listDirtyInodes(n *node, parentPath string, dirty *[]dirtyInode) (nodeCount int) {
 	_, isFlushed := f.flushed[inodeVersion{n.version.inode, n.version.changedNanos}]
-	if n.kind != manifest.Directory && (n.kind != manifest.File || isFlushed) {
+	if n.kind != manifest.Directory && (n.kind == manifest.Absent || isFlushed) {
 		return 1
 	}
 	path := manifest.JoinPath(parentPath, n.name)

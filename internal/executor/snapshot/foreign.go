@@ -3,6 +3,7 @@ package snapshot
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -100,8 +101,46 @@ func RemoveTreeAsOwner(parent int, name string, identity Identity) (isRestricted
 	if err := unix.Chmod(GetDescriptorPath(handle), 0o700); err != nil {
 		return true, err
 	}
-	if err := owner.run(func() error { return removeChildren(handle, ".") }); err != nil {
+	err = owner.run(func() error { return removeChildren(handle, ".") })
+	if errors.Is(err, fs.ErrPermission) && identity.BirthNanos != 0 {
+		err = (&Scanner{ScannerConfig: ScannerConfig{Owner: owner}}).removeNewerChildren(handle, identity.BirthNanos)
+	}
+	if err != nil {
 		return true, err
 	}
 	return true, unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+}
+
+// removeNewerChildren removes what other users have written into a copy, as root does for a run or in its container.
+// It keeps each foreign entry that is older than the copy, and so was moved in, or that the owner may not read.
+func (s *Scanner) removeNewerChildren(handle int, birthNanos int64) error {
+	directory, err := openAt(handle, ".", directoryFlags, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	names, err := readNames(directory)
+	for _, name := range names {
+		err = cmp.Or(err, s.removeNewerEntry(directory, name, birthNanos))
+	}
+	return err
+}
+
+func (s *Scanner) removeNewerEntry(directory int, name string, birthNanos int64) error {
+	handle, err := openAt(directory, name, unix.O_PATH|unix.O_NOFOLLOW, unix.RESOLVE_NO_XDEV)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(handle)
+	var stat unix.Stat_t
+	identity, err := GetIdentity(handle, "")
+	if err = errors.Join(err, unix.Fstat(handle, &stat)); err != nil {
+		return err
+	}
+	if s.isForeign(&stat) && (identity.BirthNanos < birthNanos || s.checkReadable(handle, name) != nil) {
+		return unix.EPERM
+	} else if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return unix.Unlinkat(directory, name, 0)
+	}
+	return cmp.Or(s.removeNewerChildren(handle, birthNanos), unix.Unlinkat(directory, name, unix.AT_REMOVEDIR))
 }

@@ -44,6 +44,8 @@ type ScannerConfig struct {
 	ProbeDirectory string
 	// StateDirectory is the private directory of a copy.
 	StateDirectory string
+	// RestartNanos is the GetFileClock of the last recovery before which unsynced writes may have been lost, or 0.
+	RestartNanos int64
 	// Owner is that of a copy. The Scanner reads no foreign entry that Owner may not.
 	Owner Credentials
 	// Flusher is nil for an import.
@@ -207,6 +209,9 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		return nil, err
 	}
 	resolver, tree, err := resolve(root)
+	if err == nil {
+		err = s.checkNotTorn(root, tree, options)
+	}
 	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
 		err = s.checkClosed(w, first, root, tree, options)
 	}

@@ -135,7 +135,12 @@ func (w *writer) writeEntry(parent int, name string, entry manifest.Entry) error
 		if err := w.setOwner(parent, name); err != nil {
 			return err
 		}
-		return setModifiedTime(parent, name, entry)
+		var stat unix.Stat_t
+		err := setModifiedTime(parent, name, entry)
+		if err == nil && w.scanner != nil && unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW) == nil {
+			w.addVersion(newFileVersion(&stat), entry)
+		}
+		return err
 	}
 	return nil
 }
@@ -166,7 +171,7 @@ func (w *writer) writeDirectory(parent int, name string, entry manifest.Entry) e
 	return err
 }
 
-// addVersion tells the scanner of a finished file or directory.
+// addVersion tells the scanner of a finished entry.
 func (w *writer) addVersion(version fileVersion, entry manifest.Entry) {
 	w.scanner.Flusher.skipVersion(version)
 	w.mutex.Lock()

@@ -59,7 +59,9 @@ def _encode_directory(directory: StrPath) -> str:
     # The kernel follows the symbolic links before a "..", which os.path.abspath would remove as text.
     end = max((index + 1 for index, part in enumerate(parts) if part == ".."), default=1)
     try:
-        return _encode_path(Path(*parts[:end]).resolve(strict=True).joinpath(*parts[end:]))
+        resolved = Path(*parts[:end]).resolve(strict=True).joinpath(*parts[end:])
+        # Such a link is left to the executor, which refuses one that a run controls.
+        return _encode_path(resolved if os.path.normpath(Path(*parts)) == str(resolved) else Path(*parts))
     except (OSError, RuntimeError, ValueError) as error:
         raise InvalidArgumentError(f"resolve directory {os.fspath(directory)!r}: {error}") from error
 

@@ -54,6 +54,8 @@ type record struct {
 	// Replaces has ended if this mount is not pending.
 	Replaces        id.Mount `json:"replaces,omitzero"`
 	IsTargetCreated bool     `json:"target_created,omitempty"`
+	// RestartNanos is ScannerConfig.RestartNanos.
+	RestartNanos int64 `json:"restart_nanos,omitempty"`
 }
 
 // Options selects variants of the backend.

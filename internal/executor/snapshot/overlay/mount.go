@@ -166,6 +166,9 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 	if m.record, err = m.backend.readRecord(m.id); err != nil {
 		return err
 	}
+	if _, isMounted := m.backend.inherited[m.id]; !isMounted {
+		m.record.RestartNanos = snapshot.GetFileClock() // attach stores it.
+	}
 	if m.volume, err = m.backend.reopenVolume(m.id); err != nil {
 		return err
 	}

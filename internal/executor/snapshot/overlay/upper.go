@@ -101,7 +101,9 @@ func (m *mount) openUpper(spec snapshot.Spec, isNew bool) (err error) {
 			return err
 		}
 	}
-	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: directory, Flusher: m.flusher})
+	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
+		Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: directory, Flusher: m.flusher, RestartNanos: m.record.RestartNanos,
+	})
 	return err
 }
 

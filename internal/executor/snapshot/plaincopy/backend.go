@@ -44,6 +44,9 @@ type record struct {
 	Replaces id.Mount   `json:"replaces,omitzero"`
 	// UnsyncedBoot is the kernel's boot ID until the copied files are on disk.
 	UnsyncedBoot string `json:"unsynced_boot,omitempty"`
+	// Attachment is the last result of getAttachment. RestartNanos is ScannerConfig.RestartNanos.
+	Attachment   string `json:"attachment,omitempty"`
+	RestartNanos int64  `json:"restart_nanos,omitempty"`
 }
 
 type ownership struct {
@@ -146,6 +149,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 		return nil, err
 	}
 	m := &mount{backend: b, id: spec.ID, target: target, root: -1, record: record{Version: recordVersion, Target: []byte(spec.Target), UnsyncedBoot: b.bootID}}
+	m.record.Attachment = m.getAttachment()
 	if err := m.create(ctx, spec); err != nil {
 		return nil, errors.Join(err, m.remove())
 	}

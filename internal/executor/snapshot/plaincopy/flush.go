@@ -110,3 +110,23 @@ func (m *mount) openFlusher(isNew bool) (err error) {
 	})
 	return err
 }
+
+// getAttachment identifies the boot and the mount of the copy's file system. While it stays the same, so does the page cache.
+func (m *mount) getAttachment() string {
+	var stat unix.Statx_t
+	_ = unix.Statx(m.target.Parent, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &stat) // The boot ID then decides alone.
+	return m.backend.bootID + strconv.FormatUint(stat.Mnt_id, 10)
+}
+
+// recordRestart precedes the Scanner of a recovered mount.
+func (m *mount) recordRestart() {
+	if attachment := m.getAttachment(); attachment != m.record.Attachment {
+		if m.record.Attachment != "" { // The last release stored none.
+			m.record.RestartNanos = snapshot.GetFileClock()
+		}
+		m.record.Attachment = attachment
+		if err := m.backend.writeRecord(m.id, m.record); err != nil {
+			slog.Warn("cannot record the restart of a mount; the next start does", "mount", m.id, "error", err)
+		}
+	}
+}

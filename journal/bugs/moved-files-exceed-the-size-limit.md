@@ -1,0 +1,15 @@
+# A mount within its size limit could not be rebased or resumed after a `mv` or `chmod`
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The run had renamed a base file that was larger than its limit. Every `rebase` exited 75 with `no_space`, and its checkpoint could not be resumed with that limit.
+
+**Cause.** Such a change takes no space in an overlay, but the new mount gets a full copy of each changed file.
+
+**Fix.** The new mount's limit is raised by those files, each file of the base at most once.
+
+**Cost.** One more pass over the changes; not measured. A run that deletes such a copy can use its space until its next rebase.
+
+**Not covered.** A sparse file is still written densely, and counts in full.
+
+**Test.** `TestMovedFilesDoNotCountAgainstTheSizeLimit`.

@@ -1,0 +1,37 @@
+package writeback
+
+import (
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestMovedFilesDoNotCountAgainstTheSizeLimit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	executor, source := cluster.Executors[0], cluster.NewDirectory()
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; head -c 3M /dev/urandom >moved; head -c 3M /dev/urandom >private`, source)
+	cluster.Create("ws", source)
+	mount := cluster.Mount(executor, "ws", client.MountOptions{SizeLimit: 1 << 20})
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; mv moved renamed; chmod 600 private`, mount.Path)
+	for range 2 {
+		_, err := executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{})
+		require.NoError(t, err)
+	}
+	checkpoint, err := executor.Client.Checkpoint(t.Context(), mount.Path, client.CheckpointOptions{})
+	require.NoError(t, err)
+	resumed := cluster.Mount(executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID, SizeLimit: 1 << 20})
+	require.EqualValues(t, 1<<20, resumed.SizeLimit)
+	executor.Kill()
+	executor.Restart()
+	for _, path := range []string{mount.Path, resumed.Path} {
+		testcluster.RunTool(t, "cmp", source+"/moved", path+"/renamed")
+		require.NoError(t, os.WriteFile(path+"/fits", make([]byte, 1<<19), 0o644))
+		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
+	}
+}
