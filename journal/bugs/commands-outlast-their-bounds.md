@@ -1,8 +1,8 @@
-# Commands outlast their bounds
+# A command outlasts `--timeout` or SIGTERM
 
 - **Status:** open.
-- **Found by:** an independent tester (a model), at 1e12859.
-- **Symptom:** `export` ignores `--timeout` and SIGTERM while its reader is stalled. With silent storage, commands end after up to 41 s, not 20. `run` waits for a descendant that it cannot see or kill, or for its caller's daemon.
-- **Cause:** A blocking `write`; retry loops that check their limit only between attempts; and a subreaper that finds processes by listing `/proc`.
-- **Suggested fix:** Write from a goroutine, give each call one outage deadline, and track the command's processes in an intermediate process or a cgroup.
+- **Found by:** an independent tester (a model).
+- **Trigger:** `export` writes to a stalled reader; `run` adopts a daemon that its caller started before `exec`; or a `--lazy` run reads while the executor is paused.
+- **Cause:** A blocking `write`; the whole process is the subreaper; and `run` waits without a bound for a process that it has killed (A6, A13).
+- **Suggested fix:** Write from a goroutine, make an intermediate process the subreaper, and stop waiting some seconds after SIGKILL.
 - **Test:** `TestExportIgnoresSIGTERMWhileItsReaderIsStalled` in `test/knownbugs`, as an expected failure.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,6 +68,9 @@ func (f *fixture) writeFile(directory, path, content string) {
 	f.t.Helper()
 	path = filepath.Join(directory, path)
 	require.NoError(f.t, os.MkdirAll(filepath.Dir(path), 0o755))
+	// A child that another test starts meanwhile would hold the descriptor until its exec, and make the mount busy.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o644))
 }
 
