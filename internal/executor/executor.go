@@ -122,6 +122,7 @@ type service struct {
 	calls      *callTable
 	captures   *semaphore.Weighted
 	exports    *exportMemory
+	sources    *snapshot.SourceReader
 	mounting   *mountQueue
 	unmounting *semaphore.Weighted
 }
@@ -147,7 +148,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s := &service{
 		name: self.Name, mounts: newMountTable(), calls: newCallTable(),
-		captures: semaphore.NewWeighted(maxConcurrentCaptures), exports: newExportMemory(),
+		captures: semaphore.NewWeighted(maxConcurrentCaptures), sources: snapshot.NewSourceReader(), exports: newExportMemory(),
 		mounting: newMountQueue(maxConcurrentMountChanges), unmounting: semaphore.NewWeighted(maxConcurrentMountChanges),
 	}
 	if s.workspaceIDs, err = lru.New[string, id.Workspace](maxWorkspaceHints); err != nil {

@@ -248,3 +248,11 @@ func hasSameContent(a, b manifest.Tree) bool {
 	}
 	return true
 }
+
+// selectUnmountFilter leaves out the excluded paths, unless an expiry compares the mount with its checkpoint, which has them.
+func (m *mount) selectUnmountFilter() snapshot.CaptureFilter {
+	if m.expiry.isUnmounting.Load() && m.expiry.checkpointedTree != nil {
+		return nil
+	}
+	return m.commitState.Capture
+}

@@ -330,7 +330,7 @@ func (s *service) endMount(ctx context.Context, m *mount, check func(*snapshot.C
 	if m.snapshot == nil {
 		err = s.discardUnrecovered(m)
 	} else {
-		err = m.snapshot.Unmount(ctx, check)
+		err = m.snapshot.UnmountFiltered(ctx, m.selectUnmountFilter(), check)
 	}
 	if s.unmounting.Release(1); err == nil {
 		s.removeMount(m)

@@ -13,9 +13,9 @@ import (
 // newSourceCapture returns the function that captures the directory that the caller sees at a path.
 func (s *service) newSourceCapture(path []byte) (writeback.CaptureFunc, error) {
 	directory, err := cleanDirectory(path)
-	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		return snapshot.CaptureDirectory(ctx, directory, getCaller(ctx), s.mounts.findOwningMount)
-	}), err
+	return func(ctx context.Context) (*snapshot.Capture, error) {
+		return s.sources.CaptureDirectory(ctx, directory, getCaller(ctx), s.mounts.findOwningMount)
+	}, err
 }
 
 func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRequest) (*pb.CompareSourceResponse, error) {

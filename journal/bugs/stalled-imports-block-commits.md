@@ -1,8 +1,9 @@
-# Stalled imports block an executor's commits
+# Stalled imports blocked an executor's commits
 
-- **Status:** open.
-- **Found by:** an independent tester (a model).
-- **Trigger:** 32 imports read a source that does not answer, also after their timeouts. SIGTERM then does not end the executor.
-- **Cause:** `limitCapture` has one semaphore for imports and mounts, and holds it across system calls that no context ends (X1, A20).
-- **Suggested fix:** Give imports a limit of their own, and bound the wait at shutdown.
-- **Test:** `TestCancelledImportsOfAStalledSourceBlockCommits` in `test/knownbugs`, as an expected failure.
+- **Found by** an independent tester (a model).
+- **Symptom.** After 32 imports from a source that did not answer had timed out, every commit of that executor was `busy`, and SIGTERM did not end it.
+- **Cause.** Imports and mounts shared one limit on captures, which was held across system calls that no context ends. The shutdown waited for those calls.
+- **Fix.** `snapshot.SourceReader` has limits of its own, and a call whose context ends abandons its scan or read.
+- **Cost** (not measured). An import copies each chunk once more. While 32 abandoned scans wait, further imports are `busy`.
+- **Not covered.** The kernel keeps a stopped executor's process while a FUSE server holds one of its requests.
+- **Test.** `TestCancelledImportsOfAStalledSourceBlockNothing`.

@@ -1,8 +1,10 @@
 package knownbugs
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -11,13 +13,13 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestCancelledImportsOfAStalledSourceBlockCommits(t *testing.T) {
+func TestCancelledImportsOfAStalledSourceBlockNothing(t *testing.T) {
 	const importCount = 32
 	testcluster.RequirePrivilege(t)
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
@@ -25,11 +27,13 @@ func TestCancelledImportsOfAStalledSourceBlockCommits(t *testing.T) {
 	directory := f.mountWorkspace("ws")
 	f.writeFile(directory, "file", "content")
 	var stalledCount atomic.Int32
+	stall, endStall := context.WithCancel(t.Context())
+	defer endStall()
 	source := f.mountSource(func(root *fs.Inode) {
 		for index := range importCount {
 			addDirectory(root, fmt.Sprint(index), func() syscall.Errno {
 				stalledCount.Add(1)
-				<-t.Context().Done()
+				<-stall.Done()
 				return syscall.EIO
 			})
 		}
@@ -47,13 +51,18 @@ func TestCancelledImportsOfAStalledSourceBlockCommits(t *testing.T) {
 	testcluster.WaitUntil(t, "all imports are stalled", func() bool { return stalledCount.Load() == importCount })
 	cancelImports()
 	imports.Wait()
-	expectedfailure.Run(t, "stalled-imports-block-commits", `capturing its limit of 32 directories`, func() (err error) {
-		testcluster.WaitUntil(t, "the executor's verdict arrives before the client's deadline", func() bool {
-			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
-			defer cancel()
-			_, err = f.client.Commit(ctx, directory, client.CommitOptions{})
-			return ctx.Err() == nil
-		})
-		return err
+	commitContext, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	_, err := f.client.Commit(commitContext, directory, client.CommitOptions{})
+	require.NoError(t, err)
+
+	// The kernel keeps the threads of a process until FUSE has answered them.
+	var stopping sync.WaitGroup
+	defer stopping.Wait()
+	defer endStall()
+	stopping.Go(f.executor.Stop)
+	testcluster.WaitUntil(t, "the executor has shut down", func() bool {
+		log, err := os.ReadFile(f.executor.LogFile)
+		return err == nil && bytes.Contains(log, []byte("msg=stopped"))
 	})
 }

@@ -34,8 +34,10 @@ type Capture struct {
 	replacement *replacement
 	// spool is nil unless an InstantMount made the capture.
 	spool *spool
-	// read is set instead of directory by NewCapture.
+	// read is set instead of directory by NewCapture, and in addition by a SourceReader.
 	read ChunkReader
+	// abandonedReads is set by a SourceReader, whose reads hold it shared.
+	abandonedReads *sync.RWMutex
 	// views maps a path to its directoryView.
 	views *sync.Map
 }
@@ -48,6 +50,10 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 	} else if c.read != nil {
 		return c.read(ctx, entry, index, buffer)
 	}
+	return c.readScannedChunk(ctx, entry, index, buffer)
+}
+
+func (c *Capture) readScannedChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 	ref := entry.GetChunk(index)
 	if base := c.scanner.Base; base != nil && !c.root.findDescendant(entry.Path).hasLocalData() {
 		return base.ReadChunk(ctx, ref, buffer)
@@ -111,6 +117,17 @@ func (s *Scanner) openDeniedFile(directory int, directoryPath, path string) (fil
 
 // Close releases the directory. It may be called more than once.
 func (c *Capture) Close() {
-	c.directory.Close()
+	if reads := c.abandonedReads; reads == nil {
+		c.directory.Close()
+	} else if reads.TryLock() {
+		c.directory.Close()
+		reads.Unlock()
+	} else {
+		go func() {
+			reads.Lock()
+			defer reads.Unlock()
+			c.directory.Close()
+		}()
+	}
 	c.spool.close()
 }

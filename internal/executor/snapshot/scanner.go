@@ -172,12 +172,17 @@ func (s *Scanner) Capture(ctx context.Context, options CaptureOptions) (capture 
 	return capture, err
 }
 
-// Check calls check, if it is not nil, with a capture.
-func (s *Scanner) Check(ctx context.Context, options CaptureOptions, check func(*Capture) error) error {
+// CheckCapture calls check, if it is not nil, with a capture. filter may be nil.
+func CheckCapture(ctx context.Context, capturer Capturer, options CaptureOptions, filter CaptureFilter, check func(*Capture) error) error {
 	if check == nil {
 		return nil
 	}
-	capture, err := s.Capture(ctx, options)
+	if filter == nil {
+		filter = func(ctx context.Context, capturer Capturer, options CaptureOptions) (*Capture, error) {
+			return capturer.Capture(ctx, options)
+		}
+	}
+	capture, err := filter(ctx, capturer, options)
 	if err != nil {
 		return err
 	}

@@ -125,7 +125,17 @@ type Mount interface {
 	// Unless check is nil, it is called, possibly twice, with the content after
 	// writers were shut out, and its error leaves the mount in place. Unmount closes that capture.
 	Unmount(ctx context.Context, check func(*Capture) error) error
+	// UnmountFiltered is Unmount, but filter, unless it is nil, makes the captures for check.
+	UnmountFiltered(ctx context.Context, filter CaptureFilter, check func(*Capture) error) error
 }
+
+// A Capturer has Mount.Capture.
+type Capturer interface {
+	Capture(ctx context.Context, options CaptureOptions) (*Capture, error)
+}
+
+// A CaptureFilter captures with capturer, and adds options that leave out what need not be saved.
+type CaptureFilter func(ctx context.Context, capturer Capturer, options CaptureOptions) (*Capture, error)
 
 // CaptureOptions adjusts a capture.
 type CaptureOptions struct {

@@ -189,7 +189,7 @@ func digestData(entry manifest.Entry) manifest.Digest {
 }
 
 // Capture captures mount without reading the paths that a commit would exclude.
-func (l *CommitState) Capture(ctx context.Context, mount snapshot.Mount, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
+func (l *CommitState) Capture(ctx context.Context, mount snapshot.Capturer, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
 	progress.From(ctx).Enter(progress.PhaseScan)
 	options = l.AddCaptureOptions(options)
 	if !l.rules.HasExcludeRules() {

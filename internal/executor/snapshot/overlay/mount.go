@@ -72,7 +72,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	if replaced != nil {
-		err = replaced.end(ctx, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
+		err = replaced.end(ctx, nil, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
 	} else {
 		m.record.IsPending = false
 		// Recovery deletes a pending mount. Its record must be durable if it has a checkpoint's changes, or if the run's fsync would not persist it.

@@ -18,11 +18,16 @@ import (
 
 // Unmount implements snapshot.Mount.
 func (m *mount) Unmount(ctx context.Context, check func(*snapshot.Capture) error) error {
-	return m.end(ctx, check, nil)
+	return m.end(ctx, nil, check, nil)
+}
+
+// UnmountFiltered implements snapshot.Mount.
+func (m *mount) UnmountFiltered(ctx context.Context, filter snapshot.CaptureFilter, check func(*snapshot.Capture) error) error {
+	return m.end(ctx, filter, check, nil)
 }
 
 // end removes the mount. publishSuccessor, if not nil, takes it off the target.
-func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
+func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if publishSuccessor != nil {
@@ -37,13 +42,13 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		return err
 	}
 	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
-	if err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check); err != nil {
+	if err := snapshot.CheckCapture(ctx, m.scanner, snapshot.CaptureOptions{SinglePass: true}, filter, check); err != nil {
 		return err
 	}
 	if err := snapshot.RetryWhileBusy(ctx, m.freeze); err != nil {
 		return err
 	}
-	err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check) // Nothing can change now.
+	err := snapshot.CheckCapture(ctx, m.scanner, snapshot.CaptureOptions{SinglePass: true}, filter, check) // Nothing can change now.
 	if m.base.HandOverMount(m.pin); err == nil && publishSuccessor != nil {
 		err = publishSuccessor()
 	}

@@ -2,6 +2,7 @@ package plaincopy
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -54,13 +55,14 @@ func (m *mount) loadBaseDirectories() {
 	}
 }
 
-// addBaseDirectories returns check, which may be nil, for the scanner's captures.
-func (m *mount) addBaseDirectories(check func(*snapshot.Capture) error) func(*snapshot.Capture) error {
-	if check == nil {
-		return nil
+// endingCapturer captures a mount whose mutex is held, and which may be hidden.
+type endingCapturer struct{ mount *mount }
+
+// Capture implements snapshot.Capturer.
+func (c endingCapturer) Capture(ctx context.Context, options snapshot.CaptureOptions) (*snapshot.Capture, error) {
+	capture, err := c.mount.scanner.Capture(ctx, options)
+	if err == nil {
+		capture.BaseDirectories = c.mount.baseDirectories
 	}
-	return func(capture *snapshot.Capture) error {
-		capture.BaseDirectories = m.baseDirectories
-		return check(capture)
-	}
+	return capture, err
 }

@@ -72,7 +72,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		}
 		return m.flusher.SyncFileSystem() // Recovery deletes a scratch directory, and the run's fsync may not persist the rename.
 	}
-	return replaced.end(ctx, spec.CheckReplaced, func() error {
+	return replaced.end(ctx, nil, spec.CheckReplaced, func() error {
 		err := m.publish(getScratchName(m.id))
 		if err == nil {
 			_ = m.flusher.SyncFileSystem() // The rename cannot be undone now, and should be on disk before the old copy is deleted.
@@ -275,11 +275,16 @@ func (m *mount) OwnsDirectory(directory snapshot.FileID) bool { return directory
 
 // Unmount implements snapshot.Mount.
 func (m *mount) Unmount(ctx context.Context, check func(*snapshot.Capture) error) error {
-	return m.end(ctx, check, nil)
+	return m.end(ctx, nil, check, nil)
+}
+
+// UnmountFiltered implements snapshot.Mount.
+func (m *mount) UnmountFiltered(ctx context.Context, filter snapshot.CaptureFilter, check func(*snapshot.Capture) error) error {
+	return m.end(ctx, filter, check, nil)
 }
 
 // end removes the mount. publishSuccessor, if not nil, is the last step that can prevent that.
-func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
+func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check func(*snapshot.Capture) error, publishSuccessor func() error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.target != nil && check == nil && publishSuccessor == nil && m.checkPublished() != nil {
@@ -290,12 +295,11 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 		}
 		return m.remove()
 	}
-	check = m.addBaseDirectories(check)
 	// Hiding the directory disturbs its users, so first check that it is likely to succeed.
 	if err := m.checkUnused(ctx); err != nil {
 		return err
 	}
-	if err := m.scanner.Check(ctx, snapshot.CaptureOptions{SinglePass: true}, check); err != nil {
+	if err := snapshot.CheckCapture(ctx, endingCapturer{m}, snapshot.CaptureOptions{SinglePass: true}, filter, check); err != nil {
 		return err
 	}
 	hiddenName := getHiddenName(m.id)
@@ -304,7 +308,7 @@ func (m *mount) end(ctx context.Context, check func(*snapshot.Capture) error, pu
 	}
 	err := m.checkNameUnused(ctx, hiddenName)
 	if err == nil {
-		err = m.scanner.Check(ctx, snapshot.CaptureOptions{}, check)
+		err = snapshot.CheckCapture(ctx, endingCapturer{m}, snapshot.CaptureOptions{}, filter, check)
 	}
 	if err == nil && publishSuccessor != nil {
 		err = publishSuccessor()
