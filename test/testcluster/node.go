@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -52,12 +53,25 @@ func (n *Node) CheckAlive() {
 	}
 }
 
-// WaitReady waits until the node serves requests and, for a storage node, has recovered.
+// WaitReady waits until the node serves requests, and a storage node has recovered or an executor has tried to recover each mount.
 func (n *Node) WaitReady() {
 	n.t.Helper()
 	ctx, cancel := context.WithTimeout(n.t.Context(), WaitTimeout)
 	defer cancel()
 	require.NoError(n.t, n.Node.WaitReady(ctx))
+	if n.Client == nil {
+		return
+	}
+	// An executor that recovers slowly serves its other mounts meanwhile.
+	executor := client.New(n.Socket)
+	defer executor.Close()
+	WaitUntil(n.t, n.Name+" has tried to recover its mounts", func() bool {
+		mounts, err := executor.ListMounts(ctx)
+		require.NoError(n.t, err)
+		return !slices.ContainsFunc(mounts, func(mount client.Mount) bool {
+			return strings.Contains(mount.Problem, "has not recovered this mount yet")
+		})
+	})
 }
 
 // Kill sends SIGKILL and waits for the process to exit.
