@@ -24,9 +24,9 @@ func TestLiveRebaseDeletesADirectoryAtTheSizeLimit(t *testing.T) {
 func TestTimesOfALiveRebaseDoNotCountAgainstTheSizeLimit(t *testing.T) {
 	t.Parallel()
 	runScript(t, testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay}), cgroup.AnyVersion, `
-		mkdir source; (cd source; seq 1000 | xargs touch -d @1000000000)
+		mkdir source; (cd source; seq 4000 | xargs touch -d @1000000000)
 		snapws create $WS --from source; snapws mount $WS m --cgroup $CGROUP --size-limit 2MiB
-		upstream 'seq 1000 | xargs touch; touch added'
+		upstream 'seq 4000 | xargs touch; touch added'
 		snapws rebase m --live
 		test m/1 -nt source/1
 		head -c 1000000 /dev/urandom >m/fits`)
