@@ -25,10 +25,10 @@ A time instead of a set of flushed versions misses an old unsynced file whose di
 **What the first version got wrong**, as a second tester showed. It took `fsync` for proof, which does not report an error that the run's own `fsync` has seen; small commits now read their files back with `O_DIRECT`.
 It did not flush a symbolic link whose time alone had changed. And a descriptor's first `syncfs` reported another program's error from long before the mount; a new mount now consumes that first, unless one did within 10 s.
 
-**Cost.** Each commit waits for the disk once more, and a large one for all of its data.
+**Cost.** A commit of one small file on a volume went from 4.1 ms (4.1 to 5.1) to 7.7 ms (7.0 to 8.0): the medians of three alternating runs of
+`go test ./test/writeback -run XXX -bench RoundTrip -benchtime 200x` on an idle 32-core AMD EPYC VM, whose builds also differed by other fixes. A large commit waits for all of its data; that and the copy backend were not measured.
 A copy needs storage for its first unchanged `commit` or `unmount` after a restart. One failed write makes all copies and unlimited overlays on that file system unable to commit.
 
-**Not covered.** An unsynced, uncommitted edit that is torn without a trace: an empty new file, or a prefix that is no shorter than the saved file. An error that another program's `syncfs` has seen while the executor was dead, which can damage only uncommitted edits. A `rebase` of a copy whose data directory
-is older than its last commit brings back a file that this commit added and the run then deleted.
+**Not covered.** An unsynced, uncommitted edit that is torn without a trace: an empty new file, or a prefix that is no shorter than the saved file. An error that another program's `syncfs` has seen while the executor was dead, which can damage only uncommitted edits. Another program's error within 10 s after such a `syncfs` still counts against a new mount.
 
 **Tests.** `test/fault/powerloss_test.go`, on ext4, XFS and Btrfs; `TestPowerLossDuringALiveRebaseLeavesOneGeneration`. In the fault suite, a mount whose edits were all committed must have no changes after a power loss.

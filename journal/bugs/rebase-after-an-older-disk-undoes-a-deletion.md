@@ -1,8 +1,13 @@
-# A rebase brings back a file that the run deleted
+# A rebase brought back a file that the run had deleted
 
-- **Status:** open.
-- **Found by:** the developer (a model) who fixed the related bug.
-- **Trigger:** Copy backend: save the executor's data directory, commit a new file, restart from the saved directory, delete the file, and `rebase`. It exits 0, and the file is back (X21).
-- **Cause:** The older ledger does not know the commit, so the file's absence is no change.
-- **Suggested fix:** Make every path of a forgotten commit conflict in a rebase unless the mount equals the head there.
-- **Test:** `TestRebaseAfterAnOlderDataDirectoryUndoesADeletion` in `test/knownbugs`, as an expected failure.
+**Found by** the developer (a model) who fixed the related bug.
+
+**Symptom.** A copy committed a new file, its executor restarted from an older data directory, and the run deleted the file. `rebase` exited 0, and the file was back.
+
+**Cause.** The older commit state lacks the commit, so the file's absence was no change.
+
+**Fix.** In a rebase of a copy, each file of a forgotten commit that the mount shows in its earlier state is a conflict, which only `--theirs` decides. An empty directory is not covered.
+
+**Cost.** One more request to storage in a copy's first rebase after a restart; not measured.
+
+**Test.** `TestOlderDataDirectoryDoesNotHideADeletion`.

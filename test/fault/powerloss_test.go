@@ -304,6 +304,15 @@ func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
 	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 	require.ErrorIs(t, err, client.ErrBaseExpired)
 	require.ErrorIs(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseExpired)
+	for _, options := range []client.RebaseOptions{{}, {Ours: []string{"added"}}} {
+		_, err = executor.Client.Rebase(t.Context(), mount.Path, options)
+		require.ErrorIs(t, err, client.ErrConflict)
+		require.NoFileExists(t, mount.Path+"/added")
+	}
+	_, err = executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{Theirs: []string{"added"}})
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(mount.Path+"/added"))
+	requireCommit(t, executor, mount)
 }
 
 func TestFailedWritebackOfTheCacheReachesNoNewMount(t *testing.T) {

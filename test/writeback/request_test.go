@@ -38,7 +38,13 @@ func TestForgottenCommitRefusesTheMount(t *testing.T) {
 			require.Contains(t, r.failCommit(options, client.ErrBaseExpired).Message, "forgotten")
 		}
 		require.Equal(t, files{"first": "1\n", "input": "2\n"}, w.readHead())
-		r.rebase(client.RebaseOptions{})
+		var options client.RebaseOptions
+		if r.Backend == testcluster.Copy { // Its files do not go back with the data directory, so the older content may be the run's edit.
+			_, err := executor.Client.Rebase(t.Context(), r.Path, options)
+			require.ErrorIs(t, err, client.ErrConflict)
+			options.Theirs = []string{"input"}
+		}
+		r.rebase(options)
 		r.commit(plain)
 		require.Equal(t, files{"first": "1\n", "input": "2\n", "output": "1\n"}, w.readHead())
 	})

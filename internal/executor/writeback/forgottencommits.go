@@ -5,17 +5,22 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot/plaincopy"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
-const reasonForgottenCommit = "this mount made that commit, and its executor has forgotten it, so a merge could repeat the change"
+const (
+	reasonForgottenCommit = "this mount made that commit, and its executor has forgotten it, so a merge could repeat the change"
+	reasonUndoneCommit    = "this mount made that commit, its executor has forgotten it, and the mount no longer has the change: " +
+		"take the head's version with --theirs, and then undo it again if that was intended"
+)
 
 // checkForgottenCommits returns a conflict if the mount has committed a file of changes that isDecided does not accept, and l lacks that commit.
 // Storage refuses every commit of such a mount, so only a rebase needs this. It follows recoverChangeSets, which has learned the format version.
-func (l *CommitState) checkForgottenCommits(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
+func (l *CommitState) checkForgottenCommits(ctx context.Context, changes changeList, isDecided func(path string) bool, reason string) error {
 	if !l.mayLackCommits || !l.storage.IsActive(format.StateVersion2) {
 		return nil
 	}
@@ -35,11 +40,26 @@ func (l *CommitState) checkForgottenCommits(ctx context.Context, changes changeL
 		if l.mayLackCommits = response.GetHasLaterCommit(); !l.mayLackCommits {
 			return nil
 		}
-		if err := l.explainCommittedChanges(response.GetConflicts(), reasonForgottenCommit); err != nil {
+		if err := l.explainCommittedChanges(response.GetConflicts(), reason); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkUndoneCommits returns a conflict for a path that a forgotten commit has changed, and that is not among changes.
+// A copy does not go back with the data directory, so its run has undone that commit, and a rebase would apply it again.
+func (l *CommitState) checkUndoneCommits(ctx context.Context, changes changeList, head manifest.Tree, takesHead func(path string) bool) error {
+	if !l.mayLackCommits || l.record.GetBackend() != plaincopy.Name {
+		return nil
+	}
+	if _, err := l.storage.QueryActive(ctx, format.StateVersion2); err != nil {
+		return err
+	}
+	return l.checkForgottenCommits(ctx, listContentChanges(l.savedTree, head), func(path string) bool {
+		_, isChanged := changes.find(path)
+		return isChanged || takesHead(path)
+	}, reasonUndoneCommit)
 }
 
 // CheckNoForgottenCommit fails if the mount has made a commit that l lacks. It asks storage once after a restart.

@@ -61,7 +61,10 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	isDecided := func(path string) bool { return m.getChoice(path) != neither }
-	if err := l.checkForgottenCommits(ctx, changes, isDecided); err != nil {
+	if err := l.checkForgottenCommits(ctx, changes, isDecided, reasonForgottenCommit); err != nil {
+		return nil, err
+	}
+	if err := l.checkUndoneCommits(ctx, changes, head.Tree(), func(path string) bool { return m.getChoice(path) == theirs }); err != nil {
 		return nil, err
 	}
 	if err := l.checkCommittedCopies(ctx, changes, isDecided); err != nil {
