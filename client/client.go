@@ -200,7 +200,7 @@ func (c *Client) classifyError(err error, sent bool, lostReplyCode Code) *Error 
 	if remote, ok := apierror.FromConnect(err); ok {
 		return &Error{
 			Code: Code(remote.Code), Message: remote.Message, Conflicts: convertAll(remote.Conflicts, convertConflict),
-			CommittedGeneration: remote.CommittedGeneration, needsAcknowledgement: remote.NeedsAcknowledgement,
+			CommittedGeneration: remote.CommittedGeneration, needsAcknowledgement: remote.NeedsAcknowledgement, concernsEarlierRequest: remote.ConcernsEarlierRequest,
 		}
 	}
 	code := connect.CodeOf(err)

@@ -271,3 +271,22 @@ func TestKeptMountHasItsRawPath(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(encoded), `"path_base64":"cnVuLf8="`)
 }
+
+// stalledExecutor answers neither a reservation nor a probe.
+type stalledExecutor struct{ *fakeExecutor }
+
+func (stalledExecutor) HoldReservation(ctx context.Context, _ *pb.HoldReservationRequest, _ *connect.ServerStream[pb.HoldReservationResponse]) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (stalledExecutor) GetProgress(ctx context.Context, _ *pb.GetProgressRequest) (*pb.Progress, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestWaitForAReservationEndsIfTheExecutorStalls(t *testing.T) {
+	client, _ := startExecutor(t, stalledExecutor{&fakeExecutor{}})
+	r := &run{client: client, options: RunOptions{Timeout: 10 * time.Millisecond}}
+	require.Nil(t, r.reservePaths(t.Context(), []string{"file"}))
+}

@@ -51,8 +51,8 @@ type Error struct {
 	// CommittedGeneration is 0, unless Commit found an earlier commit that was applied, and whose result no caller had received.
 	CommittedGeneration uint64
 	cause               error
-	// needsAcknowledgement is as in pb.Error.
-	needsAcknowledgement bool
+	// These two are as in pb.Error.
+	needsAcknowledgement, concernsEarlierRequest bool
 }
 
 func (e *Error) Error() string { return e.Message }

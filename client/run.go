@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -203,7 +204,7 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 		start := time.Now()
 		// The wait lasts as long as the earlier reruns, so the timeout of a call does not bound it.
 		// Without a reservation the rerun is still correct, and only more likely to conflict.
-		commitOptions.Reservation, _ = r.client.Reserve(ctx, r.workspace, contendedPaths)
+		commitOptions.Reservation = r.reservePaths(ctx, contendedPaths)
 		r.options.Mount.Reservation = commitOptions.Reservation
 		r.addTiming("reservation", start)
 		defer commitOptions.Reservation.Release()
@@ -265,11 +266,36 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	return mount.Path, err
 }
 
+// reservePaths returns nil after a failure. It gives up once the executor does not answer a probe within the timeout.
+func (r *run) reservePaths(ctx context.Context, paths []string) *Reservation {
+	ctx, cancel := context.WithCancel(ctx)
+	var prober sync.WaitGroup
+	defer prober.Wait()
+	defer cancel()
+	prober.Go(func() {
+		for r.options.Timeout > 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(r.options.Timeout):
+			}
+			probeContext, cancelProbe := r.applyTimeout(ctx)
+			_, err := query(probeContext, r.client, r.client.service.GetProgress, &pb.GetProgressRequest{})
+			if cancelProbe(); errors.Is(err, ErrUnavailable) {
+				cancel()
+			}
+		}
+	})
+	reservation, _ := r.client.Reserve(ctx, r.workspace, paths)
+	return reservation
+}
+
 // commitOwnWork commits again if the first call only got the answer to an earlier request, which a checkpoint or the work itself has left.
 func (r *run) commitOwnWork(ctx context.Context, path string, options CommitOptions) (CommitResult, error) {
 	commit, err := r.client.Commit(ctx, path, options)
 	isOtherWorkspace := commit.Workspace != "" && commit.Workspace != cmp.Or(options.ToFork, r.workspace)
-	if isOtherWorkspace || commit.Replayed && options.RequestID == "" || r.options.Mount.Checkpoint != "" && errors.Is(err, ErrUnavailable) {
+	failure, _ := errors.AsType[*Error](err)
+	if isOtherWorkspace || commit.Replayed && options.RequestID == "" || failure != nil && failure.concernsEarlierRequest {
 		return r.client.Commit(ctx, path, options)
 	}
 	return commit, err

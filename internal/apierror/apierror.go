@@ -78,10 +78,11 @@ type Error struct {
 	Conflicts []*pb.Conflict
 	// LeaderID accompanies NotLeader when the leader is known.
 	LeaderID uint64
-	// CommittedGeneration and NeedsAcknowledgement are as in pb.Error.
-	CommittedGeneration  uint64
-	NeedsAcknowledgement bool
-	cause                error
+	// The next three are as in pb.Error.
+	CommittedGeneration    uint64
+	NeedsAcknowledgement   bool
+	ConcernsEarlierRequest bool
+	cause                  error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -99,6 +100,7 @@ func From(err error) *Error {
 	if coded, ok := errors.AsType[*Error](err); ok {
 		result.Code, result.Conflicts, result.LeaderID = coded.Code, coded.Conflicts, coded.LeaderID
 		result.CommittedGeneration, result.NeedsAcknowledgement = coded.CommittedGeneration, coded.NeedsAcknowledgement
+		result.ConcernsEarlierRequest = coded.ConcernsEarlierRequest
 		return result
 	}
 	switch {
@@ -118,7 +120,7 @@ func ToProto(err error) *pb.Error {
 	coded := From(err)
 	return &pb.Error{
 		Code: string(coded.Code), Message: strings.ToValidUTF8(coded.Message, "\uFFFD"), Conflicts: coded.Conflicts, LeaderId: coded.LeaderID,
-		CommittedGeneration: coded.CommittedGeneration, NeedsAcknowledgement: coded.NeedsAcknowledgement,
+		CommittedGeneration: coded.CommittedGeneration, NeedsAcknowledgement: coded.NeedsAcknowledgement, ConcernsEarlierRequest: coded.ConcernsEarlierRequest,
 	}
 }
 
@@ -130,6 +132,7 @@ func FromProto(message *pb.Error) error {
 	return &Error{
 		Code: Code(message.GetCode()), Message: message.GetMessage(), Conflicts: message.GetConflicts(), LeaderID: message.GetLeaderId(),
 		CommittedGeneration: message.GetCommittedGeneration(), NeedsAcknowledgement: message.GetNeedsAcknowledgement(),
+		ConcernsEarlierRequest: message.GetConcernsEarlierRequest(),
 	}
 }
 

@@ -23,7 +23,9 @@ func (a *app) newExportCommand() *cobra.Command {
 The stream goes to standard output, also with --json, unless --output is given.`,
 		"snapws export notes | tar -x -C copy\nsnapws export notes --generation 7 --output notes-7.tar",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
-			export := func(output io.Writer) error { return executor.ExportWithOptions(ctx, arguments[0], output, options) }
+			export := func(output io.Writer) error {
+				return a.runStream(ctx, func() error { return executor.ExportWithOptions(ctx, arguments[0], output, options) })
+			}
 			if outputPath == "" || isStandardOutput(outputPath) {
 				if isTerminal(os.Stdout) {
 					return newUsageError("standard output is a terminal: redirect it, or use --output")

@@ -48,9 +48,11 @@ No symbolic link is followed.`,
 		"snapws cat notes plan.md\nsnapws cat notes data.bin --offset 4096 --length 512 --output part.bin",
 		func(ctx context.Context, executor *client.Client, arguments []string) error {
 			var result client.ReadResult
-			read := func(output io.Writer) (err error) {
-				result, err = executor.ReadFile(ctx, arguments[0], arguments[1], output, options)
-				return err
+			read := func(output io.Writer) error {
+				return a.runStream(ctx, func() (err error) {
+					result, err = executor.ReadFile(ctx, arguments[0], arguments[1], output, options)
+					return err
+				})
 			}
 			if outputPath == "" || isStandardOutput(outputPath) {
 				return read(os.Stdout)

@@ -47,7 +47,7 @@ func (a *app) newDiffCommand() *cobra.Command {
 				return err
 			}
 			if printsPatch {
-				return executor.ReadPatch(ctx, arguments[0], from, to, os.Stdout)
+				return a.runStream(ctx, func() error { return executor.ReadPatch(ctx, arguments[0], from, to, os.Stdout) })
 			}
 			changes, err := executor.Diff(ctx, arguments[0], from, to)
 			if err != nil {

@@ -24,7 +24,7 @@ if the executor stops; continue with --after.`,
 				if err != nil {
 					return err
 				}
-				if err := writeJSON(os.Stdout, event); err != nil {
+				if err := a.runStream(ctx, func() error { return writeJSON(os.Stdout, event) }); err != nil {
 					return err
 				}
 				if remainingCount--; remainingCount == 0 {

@@ -238,7 +238,7 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}
-	if err := next.commitState.KeepRequests(m.commitState); err != nil {
+	if err := next.commitState.KeepRequests(m.commitState, plan); err != nil {
 		return nil, err
 	}
 	if err := next.commitState.KeepReplacements(plan); err != nil {

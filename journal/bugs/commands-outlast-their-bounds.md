@@ -1,8 +1,12 @@
 # A command outlasts `--timeout` or SIGTERM
 
-- **Status:** open.
+- **Status:** partly fixed.
 - **Found by:** an independent tester (a model).
-- **Trigger:** `export` writes to a stalled reader; `run` adopts a daemon that its caller started before `exec`; or a `--lazy` run reads while the executor is paused.
-- **Cause:** A blocking `write`; the whole process is the subreaper; and `run` waits without a bound for a process that it has killed (A6, A13).
-- **Suggested fix:** Write from a goroutine, make an intermediate process the subreaper, and stop waiting some seconds after SIGKILL.
-- **Test:** `TestExportIgnoresSIGTERMWhileItsReaderIsStalled` in `test/knownbugs`, as an expected failure.
+- **Fixed:** `export`, `cat`, `diff --patch` and `watch` ignored `--timeout` and SIGTERM while their reader was stalled. They now leave the blocked write behind after 1 s
+  (`TestExportEndsOnSIGTERMWhileItsReaderIsStalled`). `run` sent no signal to a child that `hidepid` hides, and now also reads its threads' lists of children (`unprivileged.txtar`).
+  A `--lazy` run did not end while its executor was paused. That ended with the FUSE layer, because a read through the device server can be killed
+  (`TestSignalEndsALazyRunWhileItsExecutorIsPaused`).
+- **Cost:** Not measured.
+- **Open:** `run` waits for a daemon that its caller started before `exec`, because the whole process is the subreaper.
+  With silent storage, a commit that has data to upload ends after 26 s, not 20.
+- **Suggested fix:** Make an intermediate process the subreaper, and give each call one outage deadline.

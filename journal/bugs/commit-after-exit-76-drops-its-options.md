@@ -25,3 +25,4 @@ A client that never acknowledges keeps the old behavior after a lost reply.
 - `commit --path` returned the result of a commit to a fork, and `run --checkpoint` took an earlier answer for its own. `run` now commits again after such an answer.
 
 Their tests are `TestPlainCommitInheritsConditionsAndNoPermissions`, `TestRefusalIsFinalOnlyOnceItIsAcknowledged` and `TestResumedRunDoesNotTakeAnEarlierAnswerForItsOwn`.
+An interrupted commit of a run's own command made the run exit 75 (`TestRunCommitsAfterAnInterruptedCommitOfItsWork`).

@@ -11,3 +11,6 @@
 **Cost.** Saving such a mount anyway needs `--request-id` or `--to-fork`.
 
 **Test.** `TestPlainCommitAfterALostReply`, case "replayed".
+
+**Faults of the first fix**, found by another tester (a model) and fixed: the refusal covered the whole mount, also after a rebase had dropped the duplicate, and it missed
+a key that a commit without changes had taken (`TestReplayCoversOnlyItsOwnChanges`). A run without a key still fails if its rerun replays a keyed commit of its own command.

@@ -9,6 +9,6 @@
 **Fix.** `run` holds the host's directory open, and refuses to commit unless the path still names it. Covering the parent with a private tmpfs was rejected,
 because files that the command creates there would vanish. The command can still reach the host's directory until it exits.
 
-**Cost.** A mount that another caller makes on that directory during the run also fails the run.
+**Cost.** None. The first fix compared inode numbers by path, which also failed a run whose directory another mount merely covered.
 
 **Test.** `test/script/testdata/shared/run-at.txtar`.

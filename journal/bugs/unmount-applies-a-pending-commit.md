@@ -10,6 +10,6 @@ applied a commit whose outcome was unknown, and removed the only mount that knew
 **Fix.** Every call but `commit` withdraws it: the leader appends the command with a rejection, so the log returns its first result or refuses it for good.
 `unmount` returns the outcome. `cleanup`, a `with` block and `run` keep a mount whose applied commit no caller knows of, and an expiry puts it in a checkpoint.
 
-**Cost.** The next commit after a withdrawal uploads again. A leader of the previous release still applies the commit.
+**Cost.** The next commit after a withdrawal uploads again. Until format version 2 is active only `commit` ends a pending commit, because an old leader would apply a withdrawal.
 
 **Test.** `TestOnlyACommitAppliesAPendingCommit`, `TestEndOfAMountReportsItsLastCommit` and `clients/python/tests/test_outcomes.py`.

@@ -435,8 +435,10 @@ type Error struct {
 	CommittedGeneration uint64 `protobuf:"varint,5,opt,name=committed_generation,json=committedGeneration,proto3" json:"committed_generation,omitempty"`
 	// Commit: the mount keeps the request until AcknowledgeCommit.
 	NeedsAcknowledgement bool `protobuf:"varint,6,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Commit: the error only reports the mount's earlier request, and a repeat executes this one.
+	ConcernsEarlierRequest bool `protobuf:"varint,7,opt,name=concerns_earlier_request,json=concernsEarlierRequest,proto3" json:"concerns_earlier_request,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -507,6 +509,13 @@ func (x *Error) GetCommittedGeneration() uint64 {
 func (x *Error) GetNeedsAcknowledgement() bool {
 	if x != nil {
 		return x.NeedsAcknowledgement
+	}
+	return false
+}
+
+func (x *Error) GetConcernsEarlierRequest() bool {
+	if x != nil {
+		return x.ConcernsEarlierRequest
 	}
 	return false
 }
@@ -927,14 +936,15 @@ const file_common_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2\x1f.snapws.v1.Conflict.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
 	"\tconflicts\x18\x03 \x03(\v2\x13.snapws.v1.ConflictR\tconflicts\x12\x1b\n" +
 	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x121\n" +
 	"\x14committed_generation\x18\x05 \x01(\x04R\x13committedGeneration\x123\n" +
-	"\x15needs_acknowledgement\x18\x06 \x01(\bR\x14needsAcknowledgement\"\xa8\x01\n" +
+	"\x15needs_acknowledgement\x18\x06 \x01(\bR\x14needsAcknowledgement\x128\n" +
+	"\x18concerns_earlier_request\x18\a \x01(\bR\x16concernsEarlierRequest\"\xa8\x01\n" +
 	"\tPathRules\x12\x16\n" +
 	"\x06atomic\x18\x01 \x03(\tR\x06atomic\x12 \n" +
 	"\vregenerable\x18\x02 \x03(\tR\vregenerable\x12\x18\n" +

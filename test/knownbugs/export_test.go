@@ -12,11 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestExportIgnoresSIGTERMWhileItsReaderIsStalled(t *testing.T) {
+func TestExportEndsOnSIGTERMWhileItsReaderIsStalled(t *testing.T) {
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
 	f.createWorkspace("ws", map[string]string{"file": "content"})
 	reader, writer, err := os.Pipe()
@@ -38,13 +37,10 @@ func TestExportIgnoresSIGTERMWhileItsReaderIsStalled(t *testing.T) {
 			return strings.HasPrefix(string(call), fmt.Sprintf("%d 0x1 ", unix.SYS_WRITE))
 		})
 	})
-	expectedfailure.Run(t, "commands-outlast-their-bounds", `^export still runs`, func() error {
-		require.NoError(t, command.Process.Signal(unix.SIGTERM))
-		select {
-		case <-exited:
-			return nil
-		case <-time.After(hangTimeout):
-			return fmt.Errorf("export still runs %v after SIGTERM", hangTimeout)
-		}
-	})
+	require.NoError(t, command.Process.Signal(unix.SIGTERM))
+	select {
+	case <-exited:
+	case <-time.After(testcluster.WaitTimeout):
+		require.FailNow(t, "export still runs after SIGTERM")
+	}
 }

@@ -377,3 +377,36 @@ func TestResumedRunDoesNotTakeAnEarlierAnswerForItsOwn(t *testing.T) {
 	r.commit(guardedJob)
 	requireCode(t, resume(w, checkpoint, plain), client.ErrAlreadyExists)
 }
+
+func TestReplayCoversOnlyItsOwnChanges(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	w, step := newWorkspace(t, cluster, ""), client.CommitOptions{RequestID: "step", Paths: []string{"progress"}}
+	r := w.mount(0, "echo ours > progress; echo 1 > other")
+	w.mount(1, "echo theirs > progress").commit(step)
+	require.True(t, r.commit(step).Replayed)
+	require.Contains(t, r.failCommit(plain, client.ErrAlreadyExists).Message, `"progress"`)
+	require.True(t, r.commit(client.CommitOptions{Paths: []string{"other"}}).Changed)
+	r.execute("echo 2 > other").rebase(client.RebaseOptions{Theirs: []string{"progress"}})
+	require.True(t, r.execute("echo later >> progress").commit(plain).Changed)
+
+	// A commit without changes takes the key of a job that its supervisor gives up.
+	abandoned := client.CommitOptions{RequestID: "abandoned"}
+	r = w.mount(0, "echo 1 > output")
+	w.mount(1, "").commit(abandoned)
+	require.True(t, r.commit(abandoned).Replayed)
+	r.failCommit(plain, client.ErrAlreadyExists)
+}
+
+func TestRunCommitsAfterAnInterruptedCommitOfItsWork(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	lossyClient, w := newClientWithoutReplies(t, cluster), newWorkspace(t, cluster, "")
+	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Commit: client.CommitOptions{RequestID: "run"}}
+	_, err := w.getClient(0).Run(t.Context(), w.name, options, func(_ context.Context, mount client.Mount) error {
+		(&run{Mount: mount, t: t}).execute("echo 1 > output").interruptCommit(lossyClient, client.CommitOptions{RequestID: "step"})
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, "run", w.readLog()[0].RequestID)
+}

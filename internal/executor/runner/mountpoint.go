@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -12,8 +13,9 @@ import (
 // If another process removes or replaces it, the kernel detaches that mount, and the command's absolute paths reach the host.
 type hostMountPoint struct {
 	path string
-	// directory keeps the inode number from being reused. It is nil if the mount point exists only in the namespace.
-	directory *os.File
+	// directory is nil if the mount point exists only in the namespace. resolvedPath is the kernel's name for it at the start.
+	directory    *os.File
+	resolvedPath string
 }
 
 // openHostMountPoint creates the directory at path if the user may. The caller calls close.
@@ -21,16 +23,20 @@ func openHostMountPoint(path string) hostMountPoint {
 	defer unix.Umask(unix.Umask(0o022))
 	_ = os.MkdirAll(path, 0o755)                                       // createMountPoint handles the error.
 	directory, _ := os.OpenFile(path, unix.O_PATH|unix.O_DIRECTORY, 0) // Likewise.
-	return hostMountPoint{path, directory}
+	m := hostMountPoint{path: path, directory: directory}
+	m.resolvedPath = m.readResolvedPath()
+	return m
 }
 
-// checkInPlace returns an error unless the path still names the directory.
+// readResolvedPath changes if the directory is moved or removed, and not if another mount covers it. It is empty without a directory.
+func (m hostMountPoint) readResolvedPath() string {
+	path, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", m.directory.Fd())) // The descriptor of a nil file is invalid.
+	return path
+}
+
+// checkInPlace returns an error unless the directory still has its path.
 func (m hostMountPoint) checkInPlace() error {
-	if m.directory == nil {
-		return nil
-	}
-	opened, openedErr := m.directory.Stat()
-	if current, err := os.Stat(m.path); err == nil && openedErr == nil && os.SameFile(opened, current) {
+	if m.readResolvedPath() == m.resolvedPath {
 		return nil
 	}
 	return apierror.New(apierror.CommandFailed,

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -154,7 +156,17 @@ func listDescendants(excluded []int) []int {
 			children[stat.PPID] = append(children[stat.PPID], stat.PID)
 		}
 	}
+	// With hidepid the listing lacks a child that is not dumpable. Its own children appear here once it has exited.
 	descendants := children[os.Getpid()]
+	paths, _ := filepath.Glob("/proc/self/task/*/children") // The pattern is valid.
+	for _, path := range paths {
+		list, _ := os.ReadFile(path) // The thread may have exited.
+		for field := range strings.FieldsSeq(string(list)) {
+			if pid, err := strconv.Atoi(field); err == nil && !slices.Contains(excluded, pid) && !slices.Contains(descendants, pid) {
+				descendants = append(descendants, pid)
+			}
+		}
+	}
 	for index := 0; index < len(descendants); index++ {
 		pid := descendants[index]
 		descendants = append(descendants, children[pid]...)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/proto/pb"
@@ -46,7 +47,15 @@ func (l *CommitState) ResolvePending(ctx context.Context) error { return l.endPe
 
 // WithdrawPending is ResolvePending, but never applies the commit: storage returns its recorded result, or records a refusal.
 // The request stays open after that refusal, so the next commit executes it.
-func (l *CommitState) WithdrawPending(ctx context.Context) error { return l.endPending(ctx, true) }
+func (l *CommitState) WithdrawPending(ctx context.Context) error {
+	// A leader of the previous release would take the withdrawal for a repeat.
+	if l.HasPending() && checkCommandSize(l.state.GetPending().GetCommand(), maxCommandBytes) == nil {
+		if err := l.storage.RequireVersion(ctx, format.StateVersion2, "withdrawing a commit"); err != nil {
+			return l.newUnknownError(err)
+		}
+	}
+	return l.endPending(ctx, true)
+}
 
 func (l *CommitState) endPending(ctx context.Context, isWithdrawal bool) error {
 	if !l.HasPending() {
@@ -159,9 +168,8 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 		outcome.Response.Generation, outcome.Response.Replayed = result.GetGeneration().GetGeneration(), result.GetReplayed()
 	case result.GetReplayed():
 		// Another request used the key first, so this mount's changes are still unsaved.
-		if outcome.Response = l.newReplayedResponse(result); outcome.Response.GetChanged() && !pending.GetIsTimeOnly() {
-			update.State.Superseding = outcome
-		}
+		outcome.Response = l.newReplayedResponse(result)
+		update.State.Superseding = l.addSuperseding(outcome.Response)
 	default:
 		response := proto.CloneOf(pending.GetResponse())
 		if response.Changed = !result.GetOmissions().GetIsComplete(); response.Changed {

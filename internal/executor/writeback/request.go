@@ -24,7 +24,7 @@ import (
 //   - A request with options is synced before its capture. While it is open, the next commit executes under its options, or reports its conflict.
 //   - Preconditions hold for the generation that the mount showed when they arrived, so after a rebase the request is refused.
 //   - The outcome of a replay or of a commit to a fork is the whole answer to the next commit.
-//   - After a replay of another mount's commit, only a commit with a new request key saves this mount's changes.
+//   - After a replay of another mount's commit, only a commit with a new request key saves the changes that it covers (superseding.go).
 
 // Answer is the result of one call of Commit.
 type Answer struct {
@@ -103,7 +103,7 @@ func (l *CommitState) reportOutcome(request *pb.CommitRequest, recoveryErr error
 	}
 	switch {
 	case key != "" && key != outcome.GetRequestKey(), isAnotherRequest(request, first):
-		err := apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one, whose result no caller had received; repeat it")
+		err := newEarlierRequestError("whose result no caller had received")
 		return Answer{nil, addEarlierOutcome(err, outcome), true}, endsCall
 	case key != "":
 		response.Replayed = true
@@ -144,8 +144,7 @@ func (l *CommitState) findOwnResponse(ctx context.Context, request *pb.CommitReq
 func (l *CommitState) checkOpenRequest(open *pb.OpenRequest, request *pb.CommitRequest) error {
 	first, refusal := open.GetRequest(), apierror.FromProto(open.GetConflict())
 	if isAnotherRequest(request, first) {
-		return apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one (%s), which was not applied; repeat it",
-			describeRequest(first))
+		return newEarlierRequestError(fmt.Sprintf("which was not applied (%s)", describeRequest(first)))
 	}
 	if shown := uint64(l.GetShownGeneration()); shown != open.GetShownGeneration() && hasPreconditions(first) {
 		err := apierror.New(apierror.Conflict, "the earlier commit (%s) was not applied: its preconditions refer to generation %d, "+
@@ -158,6 +157,13 @@ func (l *CommitState) checkOpenRequest(open *pb.OpenRequest, request *pb.CommitR
 		return nil
 	}
 	return l.explainRefusal(refusal)
+}
+
+// newEarlierRequestError reports the mount's last request to a commit that is another one.
+func newEarlierRequestError(description string) error {
+	err := apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one, %s; repeat it", description)
+	err.ConcernsEarlierRequest = true
+	return err
 }
 
 func hasPreconditions(request *pb.CommitRequest) bool {
@@ -259,17 +265,6 @@ func addEarlierOutcome(err error, outcome *pb.CommitOutcome) error {
 	return wrapped
 }
 
-// checkNotSuperseded refuses a commit without a request key, if another mount's commit has used the key of this mount's changes.
-func (c *commit) checkNotSuperseded() error {
-	outcome := c.state.GetSuperseding()
-	if outcome == nil || c.request.GetRequestKey() != "" || len(c.changes) == 0 {
-		return nil
-	}
-	return apierror.New(apierror.AlreadyExists, "the changes in %q belong to request ID %q, which another mount committed as generation %d. "+
-		"Drop them with `snapws unmount --discard`, or save them too with a new --request-id", c.record.GetDirectory(), outcome.GetRequestKey(),
-		outcome.GetResponse().GetGeneration())
-}
-
 // DescribeUnreported returns the commit whose answer no caller has acknowledged, or nil. It is not applied if its generation is 0, unless it is pending.
 func (l *CommitState) DescribeUnreported() *pb.UnreportedCommit {
 	if outcome := l.state.GetUnreported(); outcome != nil {
@@ -285,7 +280,7 @@ func (l *CommitState) DescribeUnreported() *pb.UnreportedCommit {
 }
 
 // KeepRequests takes over the requests and results of the commit state that a rebase replaces.
-func (l *CommitState) KeepRequests(previous *CommitState) error {
+func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) error {
 	if err := l.store.CopyResponses(previous.mountID, l.mountID); err != nil {
 		return err
 	}
@@ -293,7 +288,7 @@ func (l *CommitState) KeepRequests(previous *CommitState) error {
 	if old.GetOpenRequest() == nil && old.GetUnreported() == nil && old.GetSuperseding() == nil {
 		return nil
 	}
-	state.OpenRequest, state.Unreported, state.Superseding = old.GetOpenRequest(), old.GetUnreported(), old.GetSuperseding()
+	state.OpenRequest, state.Unreported, state.Superseding = old.GetOpenRequest(), old.GetUnreported(), narrowSuperseding(old.GetSuperseding(), plan.Changes)
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 

@@ -360,10 +360,20 @@ class _Exchange:
     def _wait(self, *, is_writing: bool = False) -> Generator[Wait, bool, None]:
         report = self._settings.report_progress
         interval = _PROGRESS_INTERVAL_SECONDS if report else math.inf
+        # A wait without a deadline still ends once the executor does not answer a probe within the timeout.
+        is_probing = self._deadline == math.inf and self._settings.timeout < math.inf
+        if is_probing:
+            interval = self._settings.timeout
         while not (yield Wait(min(interval, self._deadline - time.monotonic()), self._connection, is_writing)):
             if time.monotonic() >= self._deadline:
                 raise self._describe_lost_reply("the timeout expired")
-            if report:
+            if is_probing:
+                probe_deadline = time.monotonic() + self._settings.timeout
+                with contextlib.suppress(errors.NotFoundError):
+                    yield from _Exchange(
+                        Settings(self._settings.socket_path), Call("GetProgress", {}), probe_deadline
+                    ).run()
+            elif report:
                 call = Call("GetProgress", {"requestId": self._request_id})
                 try:
                     progress = yield from _Exchange(Settings(self._settings.socket_path), call, self._deadline).run()
@@ -460,6 +470,7 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
         error.conflicts = conflicts
     error.committed_generation = fields.integers.get(5, 0)
     error._needs_acknowledgement = bool(fields.integers.get(6))
+    error._concerns_earlier_request = bool(fields.integers.get(7))
     return error
 
 

@@ -251,8 +251,8 @@ class _Run:
         # The first call can get the answer to an earlier request, which a checkpoint or the work itself has left.
         try:
             result = yield from send_commit()
-        except errors.UnavailableError:
-            if not mount.checkpoint:
+        except errors.UnavailableError as error:
+            if not error._concerns_earlier_request:
                 raise
         else:
             is_own_workspace = result.workspace == (options.get("to_fork") or self._workspace)

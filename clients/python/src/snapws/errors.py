@@ -17,6 +17,7 @@ class SnapwsError(Exception):
     committed_generation: int = 0
     """The generation of a commit that was applied before this error, and whose result the caller has not received."""
     _needs_acknowledgement: bool = False
+    _concerns_earlier_request: bool = False
 
 
 class NotFoundError(SnapwsError):

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/quillfern/snapws/internal/apierror"
+)
+
+// blockedOutputTimeout is how long a stream may take to notice the end of its context.
+const blockedOutputTimeout = time.Second
+
+// runStream calls write, which changes nothing but its output. A stalled reader blocks that in a system call, so after ctx has ended it is left behind.
+func (a *app) runStream(ctx context.Context, write func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- write() }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(blockedOutputTimeout):
+		a.json = false // The error would wait for standard output too.
+		return apierror.New(apierror.Unavailable, "the output is incomplete, because its reader stopped reading: %w", context.Cause(ctx))
+	}
+}

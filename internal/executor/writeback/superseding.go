@@ -1,0 +1,74 @@
+package writeback
+
+import (
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// CommitState.superseding is the replayed result of another mount's commit. The skipped paths of its response are this mount's
+// changes that the result covers. It has none if they were more than a page, and then covers every change.
+
+// addSuperseding returns the superseding outcome after the pending commit got the replayed response.
+func (l *CommitState) addSuperseding(response *pb.CommitResponse) *pb.CommitOutcome {
+	pending, previous := l.state.GetPending(), l.state.GetSuperseding()
+	// A mount that resumes a checkpoint has the original's last commit, and not its table of responses.
+	if pending.GetIsTimeOnly() || response.GetChanged() && response.GetGeneration() == l.state.GetLastGeneration() {
+		return previous
+	}
+	outcome := &pb.CommitOutcome{RequestKey: pending.GetCommand().GetRequestKey(), Response: &pb.CommitResponse{Generation: response.GetGeneration()}}
+	covered := slices.Clone(previous.GetResponse().GetSkipped())
+	if pending.GetPageCount() > 0 || previous != nil && (len(covered) == 0 || len(covered) > pendingPageLength) {
+		return outcome
+	}
+	for _, saved := range pending.GetSavedPaths() {
+		if !saved.GetIsTimeOnly() {
+			covered = append(covered, &pb.SkippedPath{Path: saved.GetEntry().GetPath()})
+		}
+	}
+	outcome.Response.Skipped = covered
+	return outcome
+}
+
+// narrowSuperseding returns outcome, which may be nil, without the paths whose changes a rebase has dropped.
+func narrowSuperseding(outcome *pb.CommitOutcome, remaining []manifest.Entry) *pb.CommitOutcome {
+	if outcome == nil || len(remaining) == 0 {
+		return nil
+	} else if len(outcome.GetResponse().GetSkipped()) == 0 {
+		return outcome
+	}
+	isChanged := map[string]bool{}
+	for _, entry := range remaining {
+		isChanged[entry.Path] = true
+	}
+	covered := slices.DeleteFunc(slices.Clone(outcome.GetResponse().GetSkipped()), func(path *pb.SkippedPath) bool { return !isChanged[string(path.GetPath())] })
+	if len(covered) == 0 {
+		return nil
+	}
+	response := &pb.CommitResponse{Generation: outcome.GetResponse().GetGeneration(), Skipped: covered}
+	return &pb.CommitOutcome{RequestKey: outcome.GetRequestKey(), Response: response}
+}
+
+// checkNotSuperseded refuses a commit without a request key, if it has a change that another mount's commit covers.
+func (c *commit) checkNotSuperseded() error {
+	outcome := c.state.GetSuperseding()
+	if outcome == nil || c.request.GetRequestKey() != "" || len(c.changes) == 0 {
+		return nil
+	}
+	path, covered := c.changes[0].GetPath(), outcome.GetResponse().GetSkipped()
+	if len(covered) > 0 {
+		index := slices.IndexFunc(covered, func(path *pb.SkippedPath) bool {
+			_, isChanged := c.changes.find(string(path.GetPath()))
+			return isChanged
+		})
+		if index < 0 {
+			return nil
+		}
+		path = string(covered[index].GetPath())
+	}
+	return apierror.New(apierror.AlreadyExists, "the change of %q in %q was sent with request ID %q, which another mount had used (generation %d), "+
+		"so it may repeat that work. Undo it, commit other paths with --path, or save it anyway with a new --request-id",
+		path, c.record.GetDirectory(), outcome.GetRequestKey(), outcome.GetResponse().GetGeneration())
+}
