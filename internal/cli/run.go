@@ -29,7 +29,8 @@ func (a *app) newRunCommand() *cobra.Command {
 	var options client.RunOptions
 	var spec runner.Spec
 	var skipsIsolation bool
-	command := a.newClientCommand("run WS [flags] -- CMD...", `Run a command in a snapshot, and commit its changes
+	var command *cobra.Command
+	command = a.newClientCommand("run WS [flags] -- CMD...", `Run a command in a snapshot, and commit its changes
 
 Mounts WS, runs CMD there, waits for all of its descendants, commits if CMD exited
 with 0, and unmounts. A run that fails, is signalled or times out is not committed:
@@ -51,6 +52,14 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 					err = &partialFailure{err, runReport{RunResult: client.NewRunResult()}}
 				}
 			}()
+			if runner.HasChildren() {
+				notifyTermination() // As in runInSnapshot.
+				exitCode, err := runner.RepeatInChild(command.Context())
+				if err == nil {
+					os.Exit(exitCode)
+				}
+				return err
+			}
 			spec.Argv, spec.Owner, spec.Stdout = arguments[1:], options.Mount.Owner, os.Stdout
 			if a.json {
 				spec.Stdout = os.Stderr

@@ -6,7 +6,7 @@
   (`TestExportEndsOnSIGTERMWhileItsReaderIsStalled`). `run` sent no signal to a child that `hidepid` hides, and now also reads its threads' lists of children (`unprivileged.txtar`).
   A `--lazy` run did not end while its executor was paused. That ended with the FUSE layer, because a read through the device server can be killed
   (`TestSignalEndsALazyRunWhileItsExecutorIsPaused`).
-- **Cost:** Not measured.
-- **Open:** `run` waits for a daemon that its caller started before `exec`, because the whole process is the subreaper.
-  With silent storage, a commit that has data to upload ends after 26 s, not 20.
-- **Suggested fix:** Make an intermediate process the subreaper, and give each call one outage deadline.
+  `run` waited for, and killed, a daemon that its caller had started before `exec`. If it has children at its start, it now repeats itself in a child, which is the subreaper (`run-signals.txtar`).
+- **Cost:** One more process for such a run. Not measured.
+- **Open:** With silent storage, a commit that has data to upload ends after 26 s, not 20.
+- **Suggested fix:** Give each call one outage deadline.

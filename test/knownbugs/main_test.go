@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,9 +16,7 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// hangTimeout is how long a case observes an operation that the bug blocks indefinitely, so load cannot hide the symptom.
 // A regression test for the fix must wait for testcluster.WaitTimeout instead.
-const hangTimeout = 3 * time.Second
 
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
 

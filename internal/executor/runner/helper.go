@@ -163,7 +163,7 @@ func runAsGuard(owner *client.Owner, argv []string, failureFile *os.File, guardD
 	}
 	go func() {
 		fmt.Fprintln(os.Stderr, "snapws: ending the run, because a new path cannot be hidden from it:", runguard.Serve(os.NewFile(uintptr(guardDescriptor), "guard")))
-		signalDescendants(nil, syscall.SIGKILL)
+		signalDescendants(syscall.SIGKILL)
 		os.Exit(exitCodeSignalBase + int(syscall.SIGKILL))
 	}()
 	// Run signals each descendant itself. Ignoring a signal, unlike catching it, would pass to the command.

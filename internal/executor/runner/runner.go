@@ -63,15 +63,10 @@ type Spec struct {
 
 // Run returns the command's exit code once it and all of its descendants have exited.
 // When ctx ends, they are signalled and then killed. An error means that the command did not start, or lost its snapshot.
-// Run reaps every child of this process, so nothing else may wait for one meanwhile.
+// Run reaps every child of this process, so it must have no others (see HasChildren).
 func Run(ctx context.Context, spec Spec) (int, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return exitCodeNotStarted, fmt.Errorf("become a subreaper: %w", err)
-	}
-	// A shell can leave its own children to this process, as with 2> >(tee log). They are not the command's.
-	var inherited []int
-	if unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) == nil {
-		inherited = listDescendants(nil)
 	}
 	childExited := make(chan os.Signal, 1)
 	signal.Notify(childExited, syscall.SIGCHLD)
@@ -117,7 +112,7 @@ func Run(ctx context.Context, spec Spec) (int, error) {
 			continue
 		case pid > 0 || errors.Is(err, unix.EINTR):
 			continue
-		case err != nil || exited && len(inherited) > 0 && len(listDescendants(inherited)) == 0:
+		case err != nil:
 			return exitCode, mountPoint.checkInPlace()
 		}
 		select {
@@ -125,10 +120,10 @@ func Run(ctx context.Context, spec Spec) (int, error) {
 		case <-done:
 			interrupt := Interrupt{syscall.SIGTERM}
 			errors.As(context.Cause(ctx), &interrupt)
-			signalDescendants(inherited, interrupt.Signal)
+			signalDescendants(interrupt.Signal)
 			done, killTimer = nil, time.After(killDelay)
 		case <-killTimer:
-			signalDescendants(inherited, syscall.SIGKILL)
+			signalDescendants(syscall.SIGKILL)
 			killTimer = time.After(killInterval)
 		}
 	}
@@ -141,18 +136,18 @@ func getExitCode(status unix.WaitStatus) int {
 	return status.ExitStatus()
 }
 
-func signalDescendants(excluded []int, signal syscall.Signal) {
-	for _, pid := range listDescendants(excluded) {
+func signalDescendants(signal syscall.Signal) {
+	for _, pid := range listDescendants() {
 		_ = unix.Kill(pid, signal) // It may have exited.
 	}
 }
 
-// listDescendants returns the descendants of this process, without the subtrees of excluded.
-func listDescendants(excluded []int) []int {
+// listDescendants returns the descendants of this process.
+func listDescendants() []int {
 	processes, _ := procfs.AllProcs() // Without /proc, only wait4 is left.
 	children := map[int][]int{}
 	for _, process := range processes {
-		if stat, err := process.Stat(); err == nil && !slices.Contains(excluded, stat.PID) {
+		if stat, err := process.Stat(); err == nil {
 			children[stat.PPID] = append(children[stat.PPID], stat.PID)
 		}
 	}
@@ -162,7 +157,7 @@ func listDescendants(excluded []int) []int {
 	for _, path := range paths {
 		list, _ := os.ReadFile(path) // The thread may have exited.
 		for field := range strings.FieldsSeq(string(list)) {
-			if pid, err := strconv.Atoi(field); err == nil && !slices.Contains(excluded, pid) && !slices.Contains(descendants, pid) {
+			if pid, err := strconv.Atoi(field); err == nil && !slices.Contains(descendants, pid) {
 				descendants = append(descendants, pid)
 			}
 		}
