@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"log/slog"
 
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
@@ -16,6 +17,11 @@ func (s *service) Collect(ctx context.Context, request *pb.CollectRequest) (*pb.
 			return nil, err
 		}
 		workspaceID = id.Workspace(workspace.GetId())
+	}
+	if s.packs.HasFullMember() { // Erasure coding frees the room that compaction needs.
+		if err := s.packs.MaintainCluster(ctx, workspaceID); err != nil {
+			slog.Warn("re-encoding before a collection is incomplete", "error", err)
+		}
 	}
 	freedBytes, err := s.collector.Collect(ctx, request.GetWorkspace())
 	if err != nil {

@@ -44,6 +44,17 @@ const (
 // ReadFunc returns the content of refs[index]. The result may alias buffer, which has that chunk's size.
 type ReadFunc = func(index int, buffer []byte) ([]byte, error)
 
+// UploadError is a failed upload. Packs are not durable, and may have left files.
+type UploadError struct {
+	Packs []*pb.Pack
+	cause error
+}
+
+func (e *UploadError) Error() string { return e.cause.Error() }
+
+// Unwrap keeps the cause's code.
+func (e *UploadError) Unwrap() error { return e.cause }
+
 // framePlan lists the chunks of one frame, and their indexes in the argument of Upload.
 type framePlan struct {
 	refs    []chunk.Ref
@@ -139,7 +150,7 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 		return nil
 	})
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return nil, &UploadError{Packs: records, cause: err}
 	}
 	c.renewReceipts(callContext, records)
 	return records, nil

@@ -2,12 +2,14 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/state"
@@ -149,8 +151,16 @@ func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) 
 
 // compact copies the live chunks of the sources into new packs, and then removes the sources.
 // The head's chunks get their own packs, in path order, so that a cold mount reads no history.
-func (p *pass) compact(ctx context.Context, sources []*source, upload uploadFunc) error {
+func (p *pass) compact(ctx context.Context, sources []*source, upload uploadFunc) (err error) {
 	var added []*pb.Pack
+	defer func() {
+		if failed, ok := errors.AsType[*packclient.UploadError](err); ok {
+			added = append(added, failed.Packs...)
+		}
+		if err != nil {
+			p.dropUploads(ctx, added)
+		}
+	}()
 	for _, refs := range orderChunks(sources) {
 		for _, slice := range splitBySize(refs, maxSliceBytes, func(ref chunk.Ref) int { return ref.Size }) {
 			packs, err := p.copyChunks(ctx, slice, upload)
@@ -167,6 +177,25 @@ func (p *pass) compact(ctx context.Context, sources []*source, upload uploadFunc
 		added = nil
 	}
 	return nil
+}
+
+// dropUploads lets the next sweep delete the packs of a failed round, which would fill nearly full disks until their receipts expire.
+// Apply spares a pack that has reached the catalog.
+func (p *pass) dropUploads(ctx context.Context, records []*pb.Pack) {
+	var global *pb.GlobalRecord
+	if err := p.replica.ReadState(func(view *state.View) (err error) {
+		global, err = view.GetGlobal()
+		return err
+	}); err != nil || global.GetFormatVersion() < format.StateVersion2 {
+		return
+	}
+	for records := range slices.Chunk(records, commandLength) {
+		drop := &pb.DropUploads{}
+		for _, record := range records {
+			drop.Layouts = append(drop.Layouts, &pb.UploadedLayout{PackId: record.GetId(), LayoutId: record.GetLayoutId()})
+		}
+		_ = p.submit(ctx, &pb.Command{Operation: &pb.Command_DropUploads{DropUploads: drop}}) // Otherwise they expire.
+	}
 }
 
 func (p *pass) copyChunks(ctx context.Context, refs []chunk.Ref, upload uploadFunc) ([]*pb.Pack, error) {

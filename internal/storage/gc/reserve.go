@@ -17,6 +17,7 @@ const maxReserveRoundBytes = 8 << 20
 // A ReserveUploader is an IndexLoader that can also write packs to full disks, like packstore.Store.
 type ReserveUploader interface {
 	UploadToReserve(ctx context.Context, refs []chunk.Ref, read packclient.ReadFunc) ([]*pb.Pack, error)
+	CheckUploadSpace() error
 }
 
 type uploadFunc = func(context.Context, []chunk.Ref, packclient.ReadFunc) ([]*pb.Pack, error)
@@ -24,8 +25,16 @@ type uploadFunc = func(context.Context, []chunk.Ref, packclient.ReadFunc) ([]*pb
 // compactRounds compacts each round. If the disks are full, it first rewrites the packs that free space, sparsest first.
 func (p *pass) compactRounds(ctx context.Context, rounds [][]*source) error {
 	reserve, hasReserve := p.indexes.(ReserveUploader)
+	upload := func(ctx context.Context, refs []chunk.Ref, read packclient.ReadFunc) ([]*pb.Pack, error) {
+		if hasReserve {
+			if err := reserve.CheckUploadSpace(); err != nil {
+				return nil, err
+			}
+		}
+		return p.chunks.Upload(ctx, refs, read)
+	}
 	for len(rounds) > 0 {
-		err := p.compact(ctx, rounds[0], p.chunks.Upload)
+		err := p.compact(ctx, rounds[0], upload)
 		if err == nil {
 			rounds = rounds[1:]
 			continue

@@ -86,3 +86,15 @@ func (s *Store) ListRunningMembers(ctx context.Context) []*pb.Member {
 		return !isFull && !slices.Contains(view.writable, member)
 	})
 }
+
+// HasFullMember reports whether a member lacked only the space for a shard at its latest probe.
+func (s *Store) HasFullMember() bool { return len(s.getClusterView().reserveBytes) > 0 }
+
+// CheckUploadSpace fails with no_space if too few members have room for a pack outside their reserve.
+// An attempt would leave its replicas on the others until they expire.
+func (s *Store) CheckUploadSpace() error {
+	if view := s.getClusterView(); len(view.writable) <= view.failureCount && len(view.reserveBytes) > 0 {
+		return apierror.New(apierror.NoSpace, "compaction requires %d nodes with free space, and there are %d", view.failureCount+1, len(view.writable))
+	}
+	return nil
+}
