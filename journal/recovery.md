@@ -15,6 +15,19 @@ An early randomized model on the Raft library, without snapshots, membership cha
 
 The six schedules that break weaker rules are scripts in `test/simulator/scenario_test.go`.
 
+## Why a majority is not enough after a full stop
+
+Take five nodes, A to E, and two histories. In both, all nodes lose power, and only E stays down.
+
+1. A commit is acknowledged by A, B and E, and never reaches C or D. A and B then restart from copies of their disks that precede it. That is `f` old disks, within the fault model.
+2. The commit never happened, and all disks are intact.
+
+A to D have the same disks and exchange the same messages in both, so they act alike. If they serve, the first history loses an acknowledged commit (P1).
+So they must wait in the second too: no rule can both tolerate `f` old disks and serve with any majority after a full stop.
+
+In general, the nodes that answer must share more than `f` nodes with every majority. For an odd `N` that is all of them. For an even `N` all but one would do, and the rule does not use that.
+A majority that never stopped is different: its memory shows that its disks were not replaced.
+
 ## What the real system needed beyond that model
 
 **Ordering boots.** Messages of superseded boots must be dropped, but a boot counter can be rolled back with its machine. Boot IDs
