@@ -44,7 +44,7 @@ const (
 // ReadFunc returns the content of refs[index]. The result may alias buffer, which has that chunk's size.
 type ReadFunc = func(index int, buffer []byte) ([]byte, error)
 
-// UploadError is a failed upload. Packs are not durable, and may have left files.
+// UploadError is an upload that failed for lack of space. Packs are not durable, and may have left files.
 type UploadError struct {
 	Packs []*pb.Pack
 	cause error
@@ -149,8 +149,10 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); apierror.HasCode(err, apierror.NoSpace) {
 		return nil, &UploadError{Packs: records, cause: err}
+	} else if err != nil {
+		return nil, err
 	}
 	c.renewReceipts(callContext, records)
 	return records, nil
