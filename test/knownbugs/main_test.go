@@ -16,8 +16,6 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// A regression test for the fix must wait for testcluster.WaitTimeout instead.
-
 func TestMain(m *testing.M) { testcluster.RunInMountNamespace(m) }
 
 type fixture struct {
