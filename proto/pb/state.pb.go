@@ -626,6 +626,8 @@ type WorkspaceRecord struct {
 	CopiedIndex uint64 `protobuf:"varint,54,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	// Set while a fork is being built from a layer that still stores purged content.
 	CopiesPurgedContent bool `protobuf:"varint,55,opt,name=copies_purged_content,json=copiesPurgedContent,proto3" json:"copies_purged_content,omitempty"`
+	// Set if the workspace was created at version 2. The key of a long directory's summary then has a hash in place of the path.
+	HashesSummaryKeys bool `protobuf:"varint,56,opt,name=hashes_summary_keys,json=hashesSummaryKeys,proto3" json:"hashes_summary_keys,omitempty"`
 	// Set with WORKSPACE_STATUS_CHECKPOINT.
 	Checkpoint *CheckpointRecord `protobuf:"bytes,60,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// For a live fork with a TTL: when it is deleted, on the log clock and as an estimate of the wall time.
@@ -850,6 +852,13 @@ func (x *WorkspaceRecord) GetCopiedIndex() uint64 {
 func (x *WorkspaceRecord) GetCopiesPurgedContent() bool {
 	if x != nil {
 		return x.CopiesPurgedContent
+	}
+	return false
+}
+
+func (x *WorkspaceRecord) GetHashesSummaryKeys() bool {
+	if x != nil {
+		return x.HashesSummaryKeys
 	}
 	return false
 }
@@ -2320,7 +2329,8 @@ const file_state_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xe3\t\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x93\n" +
+	"\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2350,7 +2360,8 @@ const file_state_proto_rawDesc = "" +
 	"\rpurged_before\x184 \x01(\x04R\fpurgedBefore\x12=\n" +
 	"\rcopied_layers\x185 \x03(\v2\x18.snapws.v1.BaseReferenceR\fcopiedLayers\x12!\n" +
 	"\fcopied_index\x186 \x01(\x04R\vcopiedIndex\x122\n" +
-	"\x15copies_purged_content\x187 \x01(\bR\x13copiesPurgedContent\x12;\n" +
+	"\x15copies_purged_content\x187 \x01(\bR\x13copiesPurgedContent\x12.\n" +
+	"\x13hashes_summary_keys\x188 \x01(\bR\x11hashesSummaryKeys\x12;\n" +
 	"\n" +
 	"checkpoint\x18< \x01(\v2\x1b.snapws.v1.CheckpointRecordR\n" +
 	"checkpoint\x12!\n" +

@@ -38,3 +38,18 @@ func TestLeaderRefusesOnlyExcessiveAncestors(t *testing.T) {
 		require.True(t, apierror.HasCode(err, expected), err)
 	}
 }
+
+func TestCommitWithManyAncestorsIsSaved(t *testing.T) {
+	t.Parallel()
+	const depth = 64
+	var directories, paths []string
+	expected := files{}
+	for chain := range manifest.MaxBatchAncestors/depth + 1 {
+		directories = append(directories, fmt.Sprintf("%03d/%s", chain, strings.Repeat("d/", depth-1)))
+		paths = append(paths, directories[chain]+"f")
+		expected[paths[chain]] = ""
+	}
+	w := newWorkspace(t, testcluster.Start(t, testcluster.Config{}), "mkdir -p "+strings.Join(directories, " "))
+	w.change("touch " + strings.Join(paths, " "))
+	require.Equal(t, expected, w.readHead())
+}

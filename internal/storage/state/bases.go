@@ -170,7 +170,7 @@ func (t *transaction) countInheritedChildren(workspace *pb.WorkspaceRecord, chan
 			continue
 		}
 		t.countChildren(workspace.Bases, directory, summary.InheritedChildren, &budget)
-		if t.setRecord(makeKey(tableSummary, workspace.Id, path), summary); len(summary.InheritedChildren.Cursor) > 0 {
+		if t.setRecord(makeSummaryKey(workspace, directory), summary); len(summary.InheritedChildren.Cursor) > 0 {
 			return false
 		}
 	}

@@ -2,8 +2,10 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,4 +73,44 @@ func TestRefusedStagesMakeAFullPassDue(t *testing.T) {
 	due, err = s.GetView().ListDueWorkspaces(1)
 	require.NoError(t, err)
 	require.Empty(t, due)
+}
+
+func TestSummariesOfADeepPathAreSmallAndAreCollected(t *testing.T) {
+	t.Parallel()
+	const depth = 1000
+	var directories, deletions []string
+	for level := range depth {
+		directories = append(directories, strings.Repeat("d/", level+1))
+		deletions = append(deletions, "-"+strings.TrimSuffix(directories[level], "/"))
+	}
+	s, deepest := newScript(t), directories[depth-1]
+	s.Configure(time.Hour, 24*time.Hour)
+	s.Create("w")
+	for batch := range slices.Chunk(directories, 100) {
+		s.Commit("w", statetest.NewDelta(batch...))
+	}
+	s.runLines(`
+		mount old w => 11
+		mount m w => 11
+		commit m ` + deepest + `f= => 12`)
+	require.Contains(t, s.runLine("commit old a= +require:"+strings.TrimSuffix(deepest, "/")), "conflict")
+	keyBytes := 0
+	for key := range s.ReadRecords() {
+		if key[1:2] == tableNames["summaries"] {
+			keyBytes += len(key)
+		}
+	}
+	require.Less(t, keyBytes, 100*depth)
+
+	s.runLines(`
+		commit m -` + deepest + `f +base:12 => 13
+		close m
+		close old`)
+	for end := depth; end > 0; end -= 100 {
+		s.Commit("w", statetest.NewDelta(deletions[end-100:end]...))
+	}
+	s.runLines(`
+		advance 2h
+		gc
+		count summaries => 0`)
 }

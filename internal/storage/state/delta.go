@@ -340,7 +340,7 @@ func (e *editor) writeRow(old, entry manifest.Entry, head row, isMergedCreation 
 func (e *editor) saveBatch() {
 	for directory, summary := range e.summaries {
 		if proto.Size(summary.SummaryRecord) > 0 {
-			e.t.setRecord(makeKey(tableSummary, e.workspace.Id, []byte(directory)), summary.SummaryRecord)
+			e.t.setRecord(makeSummaryKey(e.workspace, directory), summary.SummaryRecord)
 		}
 	}
 	if e.overlappedStage != nil {

@@ -37,7 +37,7 @@ const (
 
 	// The keys of these tables continue with a workspace ID.
 	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord
-	tableSummary       table = 'd' // directory -> SummaryRecord
+	tableSummary       table = 'd' // directory, or NUL and its hash -> SummaryRecord
 	tableGeneration    table = 'g' // generation -> GenerationRecord
 	tableChangeList    table = 'c' // stage number, batch index -> paths, each followed by NUL
 	tablePublication   table = 'u' // stage number -> PublicationRecord

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -231,9 +232,21 @@ func (r *layerReader) skipPath(path string) {
 	}
 }
 
+// maxPlainSummaryPathBytes keeps the keys of a path's ancestors from growing with the square of its depth.
+const maxPlainSummaryPathBytes = 128
+
+// makeSummaryKey also accepts, as directory, the suffix of a key that it has made.
+func makeSummaryKey(workspace *pb.WorkspaceRecord, directory string) []byte {
+	if !workspace.HashesSummaryKeys || len(directory) <= maxPlainSummaryPathBytes {
+		return makeKey(tableSummary, workspace.Id, []byte(directory))
+	}
+	hash := chunk.ComputeHash([]byte(directory))
+	return makeKey(tableSummary, workspace.Id, separator, hash[:])
+}
+
 // getSummary returns the summary of directory, in which only the stage that is being published can be pending.
 func (s *store) getSummary(workspace *pb.WorkspaceRecord, directory string) *pb.SummaryRecord {
-	summary := decodeRecord[pb.SummaryRecord](s.get(makeKey(tableSummary, workspace.Id, []byte(directory))))
+	summary := decodeRecord[pb.SummaryRecord](s.get(makeSummaryKey(workspace, directory)))
 	if summary.PendingStage == 0 || summary.PendingStage == getPublishingStage(workspace).GetNumber() {
 		return summary
 	}

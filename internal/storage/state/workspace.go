@@ -81,7 +81,9 @@ func (t *transaction) newWorkspace(workspaceID []byte) (*pb.WorkspaceRecord, err
 	if t.getWorkspace(workspaceID) != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "workspace ID %x is already in use", workspaceID)
 	}
-	return &pb.WorkspaceRecord{Id: workspaceID, Status: statusBuilding, HasKeyedSum: t.getDigestKey() != nil}, nil
+	return &pb.WorkspaceRecord{
+		Id: workspaceID, Status: statusBuilding, HasKeyedSum: t.getDigestKey() != nil, HashesSummaryKeys: t.isActive(format.StateVersion2),
+	}, nil
 }
 
 func (t *transaction) createWorkspace(r request, create *pb.CreateWorkspace) (*pb.Result, error) {
