@@ -12,6 +12,8 @@ type Comparison struct {
 	Generation uint64
 	// DifferentPath is then the first path that differs from the newest generation.
 	DifferentPath string
+	// Skipped is what an import of the directory leaves out.
+	Skipped []SkippedPath
 }
 
 // CompareSource reports whether workspace has the content of directory, or was created with it. It ignores modification times.
@@ -21,5 +23,5 @@ func (c *Client) CompareSource(ctx context.Context, workspace, directory string)
 		return Comparison{}, err
 	}
 	response, err := query(ctx, c, c.service.CompareSource, &pb.CompareSourceRequest{Workspace: workspace, SourceDirectory: path})
-	return Comparison{response.GetGeneration(), string(response.GetDifferentPath())}, err
+	return Comparison{response.GetGeneration(), string(response.GetDifferentPath()), convertAll(response.GetSkipped(), convertSkipped)}, err
 }

@@ -115,5 +115,5 @@ func importSource(ctx context.Context, executor *client.Client, source, workspac
 	if comparison.Generation == 0 {
 		return importOutcome{Status: "different", Error: fmt.Sprintf("the workspace exists, and differs from the source at %q", comparison.DifferentPath)}, err
 	}
-	return importOutcome{Status: "identical", Generation: comparison.Generation}, nil
+	return importOutcome{Status: "identical", Generation: comparison.Generation, Skipped: comparison.Skipped}, nil
 }

@@ -33,13 +33,14 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 	}
 	defer capture.Close()
 	captured := capture.Tree
-	source, _, err := writeback.RemoveLockFiles(ctx, capture)
+	source, locks, err := writeback.RemoveLockFiles(ctx, capture)
 	if err != nil {
 		return nil, err
 	}
+	skipped := writeback.ListUnimportedPaths(capture, locks)
 	differentPath := findDifferentPath(saved, source, captured)
 	if differentPath == "" {
-		return &pb.CompareSourceResponse{Generation: uint64(generation)}, nil
+		return &pb.CompareSourceResponse{Generation: uint64(generation), Skipped: skipped}, nil
 	}
 	if generation > 1 {
 		// Runs may have committed since the directory was imported.
@@ -48,10 +49,10 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 			return nil, err
 		}
 		if err == nil && findDifferentPath(first, source, captured) == "" {
-			return &pb.CompareSourceResponse{Generation: 1}, nil
+			return &pb.CompareSourceResponse{Generation: 1, Skipped: skipped}, nil
 		}
 	}
-	return &pb.CompareSourceResponse{DifferentPath: []byte(differentPath)}, nil
+	return &pb.CompareSourceResponse{DifferentPath: []byte(differentPath), Skipped: skipped}, nil
 }
 
 // readGeneration returns the manifest of a generation, or of the newest one for 0.

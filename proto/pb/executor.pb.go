@@ -416,6 +416,8 @@ type CompareSourceResponse struct {
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// If generation is 0, the first path that differs from the newest generation.
 	DifferentPath []byte `protobuf:"bytes,2,opt,name=different_path,json=differentPath,proto3" json:"different_path,omitempty"`
+	// What an import of the directory leaves out.
+	Skipped       []*SkippedPath `protobuf:"bytes,3,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *CompareSourceResponse) GetGeneration() uint64 {
 func (x *CompareSourceResponse) GetDifferentPath() []byte {
 	if x != nil {
 		return x.DifferentPath
+	}
+	return nil
+}
+
+func (x *CompareSourceResponse) GetSkipped() []*SkippedPath {
+	if x != nil {
+		return x.Skipped
 	}
 	return nil
 }
@@ -3363,12 +3372,13 @@ const file_executor_proto_rawDesc = "" +
 	"\breplayed\x18\x04 \x01(\bR\breplayed\"_\n" +
 	"\x14CompareSourceRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12)\n" +
-	"\x10source_directory\x18\x02 \x01(\fR\x0fsourceDirectory\"^\n" +
+	"\x10source_directory\x18\x02 \x01(\fR\x0fsourceDirectory\"\x90\x01\n" +
 	"\x15CompareSourceResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12%\n" +
-	"\x0edifferent_path\x18\x02 \x01(\fR\rdifferentPath\"+\n" +
+	"\x0edifferent_path\x18\x02 \x01(\fR\rdifferentPath\x120\n" +
+	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\"+\n" +
 	"\x05Owner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\"\xf0\x04\n" +
@@ -3797,127 +3807,128 @@ var file_executor_proto_goTypes = []any{
 }
 var file_executor_proto_depIdxs = []int32{
 	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
-	8,  // 1: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	54, // 2: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
-	55, // 3: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	56, // 4: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
-	59, // 5: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
-	3,  // 6: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
-	0,  // 7: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
-	3,  // 8: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	57, // 9: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
-	0,  // 10: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
-	3,  // 11: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
-	23, // 12: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
-	60, // 13: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	3,  // 14: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
-	58, // 15: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
-	60, // 16: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	61, // 17: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
-	30, // 18: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
-	10, // 19: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	59, // 20: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	62, // 21: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	51, // 22: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
-	4,  // 23: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
-	6,  // 24: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
-	9,  // 25: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
-	11, // 26: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
-	13, // 27: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
-	13, // 28: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
-	15, // 29: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
-	17, // 30: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
-	20, // 31: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
-	22, // 32: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
-	25, // 33: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
-	26, // 34: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
-	27, // 35: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
-	29, // 36: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
-	63, // 37: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	32, // 38: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
-	33, // 39: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	35, // 40: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
-	37, // 41: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
-	39, // 42: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	41, // 43: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	64, // 44: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	65, // 45: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	43, // 46: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	66, // 47: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
-	43, // 48: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
-	67, // 49: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
-	68, // 50: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
-	69, // 51: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
-	69, // 52: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
-	45, // 53: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	46, // 54: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	47, // 55: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	1,  // 56: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	19, // 57: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
-	70, // 58: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
-	71, // 59: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	48, // 60: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	72, // 61: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
-	49, // 62: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	1,  // 63: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 64: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	73, // 65: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	74, // 66: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	53, // 67: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	75, // 68: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	76, // 69: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	5,  // 70: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	7,  // 71: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	10, // 72: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	12, // 73: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	14, // 74: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	14, // 75: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	16, // 76: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	18, // 77: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	21, // 78: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	24, // 79: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	24, // 80: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	10, // 81: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	28, // 82: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	31, // 83: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	77, // 84: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	60, // 85: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	34, // 86: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	36, // 87: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	38, // 88: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	40, // 89: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	42, // 90: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	78, // 91: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	79, // 92: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	44, // 93: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	80, // 94: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	81, // 95: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	82, // 96: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	83, // 97: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	14, // 98: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	5,  // 99: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	5,  // 100: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 101: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 102: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	84, // 103: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	84, // 104: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	85, // 105: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	86, // 106: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	62, // 107: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	62, // 108: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
-	50, // 109: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 110: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	52, // 111: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	87, // 112: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	88, // 113: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	89, // 114: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	90, // 115: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	91, // 116: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	70, // [70:117] is the sub-list for method output_type
-	23, // [23:70] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
+	8,  // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
+	54, // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	55, // 4: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	56, // 5: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	59, // 6: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	3,  // 7: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
+	0,  // 8: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
+	3,  // 9: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
+	57, // 10: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	0,  // 11: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
+	3,  // 12: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
+	23, // 13: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
+	60, // 14: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	3,  // 15: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
+	58, // 16: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	60, // 17: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	61, // 18: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	30, // 19: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
+	10, // 20: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
+	59, // 21: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	62, // 22: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	51, // 23: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	4,  // 24: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
+	6,  // 25: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
+	9,  // 26: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
+	11, // 27: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
+	13, // 28: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
+	13, // 29: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
+	15, // 30: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	17, // 31: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
+	20, // 32: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
+	22, // 33: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
+	25, // 34: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
+	26, // 35: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
+	27, // 36: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
+	29, // 37: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
+	63, // 38: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	32, // 39: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
+	33, // 40: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
+	35, // 41: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
+	37, // 42: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	39, // 43: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	41, // 44: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	64, // 45: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	65, // 46: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	43, // 47: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	66, // 48: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	43, // 49: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	67, // 50: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	68, // 51: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	69, // 52: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	69, // 53: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	45, // 54: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	46, // 55: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	47, // 56: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	1,  // 57: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	19, // 58: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	70, // 59: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	71, // 60: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	48, // 61: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	72, // 62: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	49, // 63: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	1,  // 64: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	1,  // 65: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	73, // 66: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	74, // 67: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	53, // 68: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	75, // 69: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	76, // 70: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	5,  // 71: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	7,  // 72: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	10, // 73: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	12, // 74: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	14, // 75: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	14, // 76: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	16, // 77: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	18, // 78: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	21, // 79: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	24, // 80: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	24, // 81: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	10, // 82: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	28, // 83: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	31, // 84: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	77, // 85: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	60, // 86: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	34, // 87: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	36, // 88: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	38, // 89: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	40, // 90: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	42, // 91: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	78, // 92: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	79, // 93: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	44, // 94: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	80, // 95: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	81, // 96: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	82, // 97: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	83, // 98: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	14, // 99: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	5,  // 100: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	5,  // 101: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	2,  // 102: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	2,  // 103: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	84, // 104: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	84, // 105: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	85, // 106: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	86, // 107: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	62, // 108: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	62, // 109: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	50, // 110: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	2,  // 111: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	52, // 112: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	87, // 113: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	88, // 114: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	89, // 115: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	90, // 116: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	91, // 117: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	71, // [71:118] is the sub-list for method output_type
+	24, // [24:71] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_executor_proto_init() }

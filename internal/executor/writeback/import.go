@@ -42,8 +42,13 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 	if err := w.publishTree(ctx, create, tree, capture.ReadChunk, nil, submit); err != nil {
 		return nil, err
 	}
-	response.Skipped = append(listSkipped(capture), locks...)
+	response.Skipped = ListUnimportedPaths(capture, locks)
 	return response, nil
+}
+
+// ListUnimportedPaths returns what an import of capture leaves out. locks comes from RemoveLockFiles.
+func ListUnimportedPaths(capture *snapshot.Capture, locks []*pb.SkippedPath) []*pb.SkippedPath {
+	return append(listSkipped(capture), locks...)
 }
 
 // CommitToFork saves the content of the mount as a new workspace. It needs no pin, so it works after the lease expired.

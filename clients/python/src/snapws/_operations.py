@@ -199,7 +199,7 @@ def create(workspace: str, *, source: StrPath | None = None, request_id: str = "
 def compare_source(workspace: str, source: StrPath) -> Operation[results.Comparison]:
     """Report whether workspace has the content of the directory source, or was created with it. Times are ignored."""
     response = yield Call("CompareSource", {"workspace": workspace, "sourceDirectory": _encode_directory(source)})
-    return results.Comparison(_get_generation(response), _get_path(response, "differentPath"))
+    return results.Comparison(_get_generation(response), _get_path(response, "differentPath"), _get_skipped(response))
 
 
 def list_protected_paths() -> Operation[results.ProtectedPaths]:

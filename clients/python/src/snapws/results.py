@@ -89,6 +89,8 @@ class Comparison:
     """The newest generation or the first, if it has the directory's content. Otherwise 0."""
     different_path: str
     """If generation is 0, the first path that differs from the newest generation."""
+    skipped: list[SkippedPath] = field(default_factory=list)
+    """What an import of the directory leaves out."""
 
 
 @dataclass(frozen=True)
