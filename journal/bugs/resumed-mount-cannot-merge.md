@@ -1,8 +1,9 @@
-# A resumed checkpoint conflicts where its original merges
+# A resumed mount could not merge after a live rebase
 
-- **Status:** open.
-- **Found by:** an independent tester (a model).
-- **Trigger:** `rebase --live`, append to a file, and `checkpoint`. Another commit appends, and the retention passes. On another executor, the resumed mount's `commit --merge union` exits 3 (CP4).
-- **Cause:** A checkpoint pins only the first base and the mount's commits, and stores only the chunks that the mount shows.
-- **Suggested fix:** Store the saved content of each changed path that a live rebase brought in, or pin that generation.
-- **Test:** `TestResumedMountLacksTheAncestorOfALiveRebase` in `test/knownbugs`, as an expected failure.
+- **Found by** an independent tester (a model).
+- **Symptom.** After `rebase --live`, an append and a checkpoint, the resumed mount's merge exited 3 once the rebased generation was collected. The original merged.
+- **Cause.** That generation has the common ancestors. The original keeps it in its cache, and the checkpoint pinned only the first base and the mount's commits.
+- **Fix.** The checkpoint, and each mount that resumes it, pins it too.
+- **Cost.** One more retained generation for each such checkpoint.
+- **Not covered.** A live rebase pins nothing, so a checkpoint that is made after that generation was collected still lacks the ancestors.
+- **Test.** `TestResumedMountHasTheAncestorOfALiveRebase`.

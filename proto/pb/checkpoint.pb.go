@@ -185,9 +185,11 @@ type CheckpointRecord struct {
 	WorkspaceId []byte          `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	ExpiryClock int64           `protobuf:"varint,3,opt,name=expiry_clock,json=expiryClock,proto3" json:"expiry_clock,omitempty"`
 	// Oldest first.
-	Inherited     []*InheritedCommits `protobuf:"bytes,4,rep,name=inherited,proto3" json:"inherited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Inherited []*InheritedCommits `protobuf:"bytes,4,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	// The generation of the original's live rebase, which the checkpoint and the mounts that resume it pin too, or 0.
+	RebasedGeneration uint64 `protobuf:"varint,20,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CheckpointRecord) Reset() {
@@ -246,6 +248,13 @@ func (x *CheckpointRecord) GetInherited() []*InheritedCommits {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *CheckpointRecord) GetRebasedGeneration() uint64 {
+	if x != nil {
+		return x.RebasedGeneration
+	}
+	return 0
 }
 
 // Also a command of the log.
@@ -633,12 +642,13 @@ const file_checkpoint_proto_rawDesc = "" +
 	"expires_ns\x18\a \x01(\x03R\texpiresNs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf1\x01\n" +
 	"\x10CheckpointRecord\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.CheckpointInfoR\x04info\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12!\n" +
 	"\fexpiry_clock\x18\x03 \x01(\x03R\vexpiryClock\x129\n" +
-	"\tinherited\x18\x04 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\"R\n" +
+	"\tinherited\x18\x04 \x03(\v2\x1b.snapws.v1.InheritedCommitsR\tinherited\x12-\n" +
+	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\"R\n" +
 	"\x10DeleteCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12\x19\n" +
 	"\bmount_id\x18\x02 \x01(\tR\amountId\"L\n" +

@@ -1862,8 +1862,10 @@ type CreateCheckpoint struct {
 	PublicMountId string `protobuf:"bytes,7,opt,name=public_mount_id,json=publicMountId,proto3" json:"public_mount_id,omitempty"`
 	// The mount's CommitState.change_set_count.
 	ChangeSetCount uint64 `protobuf:"varint,8,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Commit. That generation has the common ancestors of the mount's changes.
+	RebasedGeneration uint64 `protobuf:"varint,20,opt,name=rebased_generation,json=rebasedGeneration,proto3" json:"rebased_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateCheckpoint) Reset() {
@@ -1948,6 +1950,13 @@ func (x *CreateCheckpoint) GetPublicMountId() string {
 func (x *CreateCheckpoint) GetChangeSetCount() uint64 {
 	if x != nil {
 		return x.ChangeSetCount
+	}
+	return 0
+}
+
+func (x *CreateCheckpoint) GetRebasedGeneration() uint64 {
+	if x != nil {
+		return x.RebasedGeneration
 	}
 	return 0
 }
@@ -2932,7 +2941,7 @@ const file_command_proto_rawDesc = "" +
 	"\x12rebased_generation\x18( \x01(\x04R\x11rebasedGeneration\x121\n" +
 	"\x14unchanged_generation\x182 \x01(\x04R\x13unchangedGeneration\x12.\n" +
 	"\x13held_reservation_id\x18< \x01(\fR\x11heldReservationIdB\x12\n" +
-	"\x10_last_generation\"\xb5\x02\n" +
+	"\x10_last_generation\"\xe4\x02\n" +
 	"\x10CreateCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12,\n" +
 	"\apayload\x18\x02 \x01(\v2\x12.snapws.v1.PayloadR\apayload\x12\x19\n" +
@@ -2941,7 +2950,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0flast_generation\x18\x05 \x01(\x04R\x0elastGeneration\x12\x15\n" +
 	"\x06ttl_ns\x18\x06 \x01(\x03R\x05ttlNs\x12&\n" +
 	"\x0fpublic_mount_id\x18\a \x01(\tR\rpublicMountId\x12(\n" +
-	"\x10change_set_count\x18\b \x01(\x04R\x0echangeSetCount\"\xd4\x01\n" +
+	"\x10change_set_count\x18\b \x01(\x04R\x0echangeSetCount\x12-\n" +
+	"\x12rebased_generation\x18\x14 \x01(\x04R\x11rebasedGeneration\"\xd4\x01\n" +
 	"\x0fCreateWorkspace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +

@@ -115,6 +115,7 @@ func (l *CommitState) submitCheckpoint(
 	return l.storage.Submit(ctx, &pb.Command{Operation: &pb.Command_CreateCheckpoint{CreateCheckpoint: &pb.CreateCheckpoint{
 		CheckpointId: u.workspaceID.Bytes(), Payload: payload, MountId: l.mountID.Bytes(), WorkspaceId: l.workspaceID.Bytes(),
 		LastGeneration: l.state.GetLastGeneration(), TtlNs: int64(ttl), PublicMountId: l.record.GetPublicId(), ChangeSetCount: l.state.GetChangeSetCount(),
+		RebasedGeneration: l.GetRebased().GetGeneration(),
 	}}})
 }
 

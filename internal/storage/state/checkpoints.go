@@ -48,6 +48,9 @@ func (t *transaction) createCheckpoint(r request, create *pb.CreateCheckpoint) (
 			Id: holder.Id, Generation: mount.Generation, Labels: mount.Labels, MountId: create.PublicMountId, CreatedNs: r.WallTimeNs, ExpiresNs: r.WallTimeNs + ttl,
 		},
 	}
+	if create.RebasedGeneration > mount.Generation && t.getGeneration(t.getWorkspace(mount.WorkspaceId), create.RebasedGeneration) != nil {
+		holder.Checkpoint.RebasedGeneration = create.RebasedGeneration
+	}
 	if _, err := t.publishGeneration(r, holder, totals, &pb.GenerationRecord{Info: &pb.GenerationInfo{}}); err != nil {
 		return nil, err
 	}
@@ -62,7 +65,11 @@ func (t *transaction) addCheckpointPins(checkpoint *pb.CheckpointRecord, delta i
 	workspace := t.getWorkspace(checkpoint.WorkspaceId)
 	t.addInheritedPins(workspace, checkpoint.Inherited, delta)
 	t.saveWorkspace(workspace)
-	t.addBasePins(&pb.WorkspaceRecord{Bases: []*pb.BaseReference{{WorkspaceId: workspace.Id, Generation: checkpoint.Info.Generation}}}, delta)
+	bases := []*pb.BaseReference{{WorkspaceId: workspace.Id, Generation: checkpoint.Info.Generation}}
+	if checkpoint.RebasedGeneration != 0 {
+		bases = append(bases, &pb.BaseReference{WorkspaceId: workspace.Id, Generation: checkpoint.RebasedGeneration})
+	}
+	t.addBasePins(&pb.WorkspaceRecord{Bases: bases}, delta)
 }
 
 func (s *store) describeCheckpoint(checkpoint *pb.CheckpointRecord) *pb.CheckpointInfo {

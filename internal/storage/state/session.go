@@ -207,8 +207,8 @@ func (t *transaction) openMount(r request, open *pb.OpenMount) (*pb.Result, erro
 	}
 	mount := &pb.MountRecord{
 		Id: open.MountId, Writer: t.global.Index, Session: r.Session, WorkspaceId: workspace.Id,
-		Generation: generation.Info.Generation, SourceGeneration: open.SourceGeneration, OpenedNs: r.WallTimeNs, Labels: open.Labels,
-		Inherited: checkpoint.GetInherited(), OriginIds: t.listOriginIDs(r, workspace, open.ReplacedMountId),
+		Generation: generation.Info.Generation, SourceGeneration: cmp.Or(checkpoint.GetRebasedGeneration(), open.SourceGeneration), OpenedNs: r.WallTimeNs,
+		Labels: open.Labels, Inherited: checkpoint.GetInherited(), OriginIds: t.listOriginIDs(r, workspace, open.ReplacedMountId),
 	}
 	t.setRecord(makeKey(tableMount, mount.Id), mount)
 	t.addHolding(r.Session, mount.Id)
