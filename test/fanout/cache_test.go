@@ -62,7 +62,7 @@ func TestAppendToALargeFileMovesOneChunk(t *testing.T) {
 	cluster.Create("ws", source)
 	_, err := reader.Client.Prefetch(t.Context(), "ws")
 	require.NoError(t, err)
-	mount := cluster.Mount(writer, "ws", client.MountOptions{}) // A lazy mount's download would count as written by the commit.
+	mount := cluster.Mount(writer, "ws", client.MountOptions{Lazy: true})
 	file, err := os.OpenFile(filepath.Join(mount.Path, "large"), os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
 	_, err = file.WriteString("one more line\n")

@@ -12,6 +12,8 @@ const (
 	zeroFillBytes = 256 << 10
 	// maxFilledWriteBytes is the size of a batch at which writing its blocks twice costs more than their metadata.
 	maxFilledWriteBytes = 64 << 10
+	// unfilledSyncCount syncs after such a batch get no zeros either: they usually finish its operation, and the next is large again.
+	unfilledSyncCount = 4
 )
 
 var zeros [4 << 10]byte
@@ -49,6 +51,8 @@ type prefilledLog struct {
 	vfs.File
 	// offset is the end of the records, syncedOffset that end at the last fsync, and size the end of the file.
 	offset, syncedOffset, size int64
+	// skippedSyncCount is the number of coming syncs that write no zeros.
+	skippedSyncCount int
 }
 
 func (l *prefilledLog) Write(data []byte) (int, error) {
@@ -58,7 +62,11 @@ func (l *prefilledLog) Write(data []byte) (int, error) {
 }
 
 func (l *prefilledLog) SyncData() error {
-	if l.offset > l.size && l.offset-l.syncedOffset < maxFilledWriteBytes {
+	if l.offset-l.syncedOffset >= maxFilledWriteBytes {
+		l.skippedSyncCount = unfilledSyncCount
+	} else if l.skippedSyncCount > 0 {
+		l.skippedSyncCount--
+	} else if l.offset > l.size {
 		// One page at a time, because the kernel would write a larger folio whole for each record.
 		for l.size = l.offset; l.size < l.offset+zeroFillBytes; {
 			count, err := l.WriteAt(zeros[l.size%int64(len(zeros)):], l.size)
