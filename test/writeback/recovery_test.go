@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -88,28 +87,25 @@ func TestPowerLossDoesNotReviveAnUnmountedSnapshot(t *testing.T) {
 
 func TestPendingCommitHasOneResult(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{})
+	cluster := testcluster.Start(t, testcluster.Config{Binary: buildBinaryThatHoldsReplies(t)})
 	w := newWorkspace(t, cluster, "echo 1 > a")
 	accepted, refused := w.mount(0, "echo 1 > b"), w.mount(0, "echo 3 > a")
 	touched := w.mount(0, "touch -d @1000 a")
 	w.change("echo 2 > a")
-	// The leader appends each commit, and cannot learn whether it is replicated.
-	leader := cluster.WaitForLeader()
-	followers := slices.DeleteFunc(slices.Clone(cluster.Storage), func(node *testcluster.Node) bool { return node == leader })
-	for _, node := range followers {
-		node.Pause()
+	// The log gets each commit, and its executor gets no reply.
+	heldReplies := filepath.Join(cluster.Directory, heldRepliesName)
+	require.NoError(t, os.Mkdir(heldReplies, 0o755))
+	failures, requireHead := make(chan error, 3), client.CommitOptions{RequireHead: true}
+	calls, cancelCalls := context.WithCancel(t.Context())
+	defer cancelCalls()
+	for r, options := range map[*run]client.CommitOptions{accepted: plain, refused: plain, touched: requireHead} {
+		go func() { _, err := r.client.Commit(calls, r.Path, options); failures <- err }()
 	}
-	failures := make(chan error)
-	for _, r := range []*run{accepted, refused} {
-		go func() { failures <- r.commitWithin(time.Second) }()
-	}
-	requireHead := client.CommitOptions{RequireHead: true}
-	go func() {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		_, err := touched.client.Commit(ctx, touched.Path, requireHead)
-		failures <- err
-	}()
+	testcluster.WaitUntil(t, "storage holds three replies", func() bool {
+		entries, err := os.ReadDir(heldReplies)
+		return err == nil && len(entries) == 3
+	})
+	cancelCalls()
 	for range 3 {
 		requireCode(t, <-failures, client.ErrOutcomeUnknown)
 	}
@@ -118,6 +114,7 @@ func TestPendingCommitHasOneResult(t *testing.T) {
 	for _, node := range cluster.Storage {
 		node.Kill()
 	}
+	require.NoError(t, os.RemoveAll(heldReplies))
 	cluster.Executors[0].Restart()
 	requireCode(t, accepted.commitWithin(time.Second), client.ErrOutcomeUnknown)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
