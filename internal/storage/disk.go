@@ -50,7 +50,7 @@ func (s *service) measureDisk() error {
 	return nil
 }
 
-// handOverToWritableMember does nothing unless a majority has free space for the log. New data would use up the reserves of the others.
+// handOverToWritableMember starts the handover that planHandover finds useful.
 func (s *service) handOverToWritableMember(ctx context.Context) {
 	members := s.replica.GetMembership().GetMembers()
 	statuses := make([]*pb.GetNodeStatusResponse, len(members))
@@ -59,15 +59,26 @@ func (s *service) handOverToWritableMember(ctx context.Context) {
 		polls.Go(func() { statuses[index], _ = s.pollMember(ctx, member) }) // A silent member is excluded.
 	}
 	polls.Wait()
-	var excludedIDs []uint64
-	for index, member := range members {
-		if !statuses[index].GetHasFreeSpace() {
-			excludedIDs = append(excludedIDs, member.GetId())
-		}
-	}
-	if 2*len(excludedIDs) < len(members) {
+	if excludedIDs, isUseful := planHandover(members, statuses, s.replica.Status().IsDiskFull); isUseful {
 		s.replica.HandOverLeadership(ctx, excludedIDs...)
 	}
+}
+
+// planHandover requires a majority with free space, since new data would use up the reserves of the others.
+// A leader that isBlocked can propose nothing at all, so for it a majority that still writes its log is enough.
+func planHandover(members []*pb.Member, statuses []*pb.GetNodeStatusResponse, isBlocked bool) (excludedIDs []uint64, isUseful bool) {
+	for _, acceptsNearlyFull := range []bool{false, isBlocked} {
+		excludedIDs = nil
+		for index, member := range members {
+			if !statuses[index].GetHasFreeSpace() && (!acceptsNearlyFull || statuses[index].GetNode().GetState() != "ready") {
+				excludedIDs = append(excludedIDs, member.GetId())
+			}
+		}
+		if 2*len(excludedIDs) < len(members) {
+			return excludedIDs, true
+		}
+	}
+	return nil, false
 }
 
 func (s *service) newDiskFullError() error {

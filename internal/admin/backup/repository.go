@@ -112,6 +112,10 @@ func parseRecord(name string, data []byte) (*pb.BackupRecord, error) {
 	if record.GetFormatVersion() == 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: it has no format version", name, errDamagedRecord)
 	}
+	checksum := record.GetChecksum()
+	if checksum != "" && chunk.ComputeHash(bytes.Replace(data, []byte(checksum), []byte(zeroChecksum), 1)).String() != checksum {
+		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: it does not match its checksum", name, errDamagedRecord)
+	}
 	if version := record.GetFormatVersion(); version != formatVersion {
 		return nil, apierror.New(apierror.InvalidArgument, "backup %q has format version %d, and this build of snapws reads version %d", name, version, formatVersion)
 	}
@@ -130,12 +134,9 @@ func encodeRecord(record *pb.BackupRecord) ([]byte, error) {
 	return bytes.Replace(data, []byte(zeroChecksum), []byte(record.Checksum), 1), err
 }
 
-// checkRecord compares data with its checksum. A record without one must have only known keys and well-formed object names.
+// checkRecord requires that a record without a checksum has only known keys and well-formed object names.
 func checkRecord(record *pb.BackupRecord, data []byte) error {
-	if checksum := record.GetChecksum(); checksum != "" {
-		if chunk.ComputeHash(bytes.Replace(data, []byte(checksum), []byte(zeroChecksum), 1)).String() != checksum {
-			return errors.New("it does not match its checksum")
-		}
+	if record.GetChecksum() != "" {
 		return nil
 	}
 	if index := slices.IndexFunc(record.GetObjects(), func(object string) bool { return !isBackupObject(object) }); index >= 0 {

@@ -100,7 +100,7 @@ func TestEveryFlippedBitOfARecordIsRefused(t *testing.T) {
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		_, err := parseRecord("name", data)
-		require.Error(t, err, "%s", data)
+		require.ErrorIs(t, err, errDamagedRecord, "%s", data)
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -48,6 +49,9 @@ type shardDirectory struct {
 	// reservedBytes is the size of the writes in progress.
 	reservedBytes atomic.Int64
 	monitor       diskMonitor
+	// hasRefusedWrite and allocationTrials belong to isOverQuota.
+	hasRefusedWrite  atomic.Bool
+	allocationTrials rate.Sometimes
 
 	mutex sync.Mutex
 	// isLocked has the shards that are being written or deleted.
@@ -64,6 +68,7 @@ func openShardDirectory(fileSystem vfs.FS, path string, onDamage func()) (*shard
 		fs: fileSystem, path: path, onDamage: onDamage, monitor: diskMonitor{timeout: defaultDiskTimeout, startTimes: map[*time.Time]struct{}{}},
 		isLocked: map[pack.ShardID]bool{}, isDamaged: map[pack.ShardID]bool{}, storedClocks: map[pack.ShardID]int64{}, owners: map[pack.ShardID]string{},
 	}
+	d.allocationTrials.Interval = allocationTrialInterval
 	d.failure, d.fail = context.WithCancelCause(context.Background())
 	if err := d.fs.MkdirAll(path, 0o700); err != nil {
 		return nil, err
@@ -136,6 +141,9 @@ func (d *shardDirectory) writeShard(header pack.ShardHeader, source io.Reader, u
 	}
 	if err != nil {
 		_ = d.fs.Remove(path + temporarySuffix) // The next start removes it otherwise.
+		if pebblefs.IsDiskFull(err) {
+			d.hasRefusedWrite.Store(true)
+		}
 		return 0, fmt.Errorf("store shard %s: %w", header.ID, err)
 	}
 	if err := errors.Join(d.syncDirectory(d.path), context.Cause(d.failure)); err != nil {

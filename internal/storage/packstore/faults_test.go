@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,16 +49,18 @@ func TestNodeWithAHungDiskIsUnavailable(t *testing.T) {
 }
 
 func TestMemberThatOthersReachIsNotDown(t *testing.T) {
-	cluster := packtest.Start(t, 3, packstore.Config{DownTimeout: time.Minute})
-	observer, witness, target := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	cluster := packtest.Start(t, 4, packstore.Config{DownTimeout: time.Minute})
+	observer, neighbor, witness, target := cluster.Nodes[0], cluster.Nodes[3], cluster.Nodes[1], cluster.Nodes[2]
 	target.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-		if request.TLS.PeerCertificates[0].Subject.CommonName == observer.GetMember().GetName() {
+		if request.TLS.PeerCertificates[0].Subject.CommonName != witness.GetMember().GetName() {
 			next = http.NotFoundHandler()
 		}
 		next.ServeHTTP(writer, request)
 	})
 	isCountedAfterAnHour := func() bool {
-		witness.Store.RunPeriodicProbe(t.Context(), target.ID)
+		for _, node := range []*packtest.Node{observer, neighbor, witness} {
+			node.Store.RunPeriodicProbe(t.Context(), target.ID)
+		}
 		observer.Store.BackdateProbes(time.Hour)
 		return observer.Store.RunPeriodicProbe(t.Context(), target.ID)
 	}
@@ -113,4 +116,27 @@ func TestBlockedNodeDeletesOnlyFilesThatCanNeverBeListed(t *testing.T) {
 		return node.Store.ReclaimSpace(t.Context(), node.GetBootID()) == nil && node.Disk.ListFiles()[garbage] == 0
 	})
 	require.Equal(t, expected, node.Disk.ListFiles())
+}
+
+func TestNodeIsNotWritableWhileItsQuotaIsExhausted(t *testing.T) {
+	toggle := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate {
+			return syscall.EDQUOT
+		}
+		return nil
+	})}
+	cluster := packtest.Start(t, 1, packstore.Config{FS: errorfs.Wrap(packtest.NewDisk(), toggle)})
+	node := cluster.Nodes[0]
+	getStatus := func() *pb.GetStoreStatusResponse {
+		status, err := node.Client.GetService(node.GetMember()).GetStoreStatus(t.Context(), &pb.GetStoreStatusRequest{})
+		assert.NoError(t, err)
+		return status
+	}
+	toggle.On()
+	_, err := packtest.GenerateContent(1, 1000).Upload(t.Context(), cluster.Client)
+	require.True(t, apierror.HasCode(err, apierror.NoSpace), err)
+	require.False(t, getStatus().GetWritable())
+	require.NotNil(t, getStatus().ReserveBytes, "the node only lacks space")
+	toggle.Off()
+	waitUntil(t, func() bool { return getStatus().GetWritable() })
 }

@@ -37,7 +37,7 @@ type peerMonitor struct {
 type peerState struct {
 	// status is nil if the latest probe failed.
 	status *pb.GetStoreStatusResponse
-	// seenTime is that of the first probe, or of the latest in which this node or half of the others reached the member.
+	// seenTime is that of the first probe, or of the latest in which this node, or one that it reaches, reached the member.
 	seenTime time.Time
 }
 
@@ -65,18 +65,15 @@ func (m *peerMonitor) setReachable(members []*pb.Member) {
 	}
 }
 
-// isReachedByOthers reports whether half of the nodes that report their probes reach nodeID. The caller holds the mutex.
-// Two members that are cut only from each other would otherwise replace each other's layouts without end.
+// isReachedByOthers reports whether a member that this node reaches has reached nodeID. The caller holds the mutex.
+// Members that are cut only from each other would otherwise replace each other's layouts without end.
 func (m *peerMonitor) isReachedByOthers(nodeID uint64) bool {
-	reporterCount, reachingCount := 0, 0
 	for _, state := range m.states {
-		if reachableIDs := state.status.GetReachableIds(); len(reachableIDs) > 0 {
-			if reporterCount++; slices.Contains(reachableIDs, nodeID) {
-				reachingCount++
-			}
+		if slices.Contains(state.status.GetReachableIds(), nodeID) {
+			return true
 		}
 	}
-	return reachingCount > 0 && 2*reachingCount >= reporterCount
+	return false
 }
 
 // monitorPeers wakes placement whenever the membership or a member's state changes.

@@ -61,6 +61,8 @@ func (s service) GetStoreStatus(context.Context, *pb.GetStoreStatusRequest) (*pb
 	if writableErr == nil && diskErr == nil {
 		if status.Writable = available >= pack.MaxSize; !status.Writable {
 			status.ReserveBytes = &withReserve
+		} else if s.store.shards.isOverQuota() {
+			status.Writable, status.ReserveBytes = false, new(int64(0))
 		}
 	}
 	return status, nil
