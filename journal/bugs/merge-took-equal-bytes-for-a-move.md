@@ -5,6 +5,8 @@ Likewise `rebase --ours` for the scratch file deleted upstream's unrelated new f
 
 **Cause.** A file with the bytes of one that both sides had deleted counted as its move, so the other side's file counted as an edit of it, and won.
 
-**Fix.** A move must also keep the modification time, and a choice never drops a member of an atomic group as a move's target. **Cost.** The same move on both sides conflicts if one side copied the file, or if its time was advanced past a build output.
+**Fix.** A move must also keep the modification time, and a choice never drops a member of an atomic group as a move's target. A later test found that `union` then joined a real move whose time storage had advanced. Such new files now conflict.
+
+**Cost.** The same move on both sides conflicts if one side copied the file, or if its time was advanced past a build output.
 
 **Tests.** `TestEqualContentAloneIsNoMove` and `TestChoiceKeepsAnUnrelatedFileOfEqualContent` in `test/writeback`.

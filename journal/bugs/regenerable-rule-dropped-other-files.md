@@ -12,7 +12,10 @@
 **First attempt.** A second test of the fix, by the same tester, found that it let a plain rebase drop a new SQLite file in an omitted directory, because the merger knew groups only by name.
 It also missed moves of atomic groups, moves onto an existing output, a rebase after the move, and `commit --path` of the target alone. All five are now handled, and such a file restores its omitted directories.
 
-**Rejected.** Restoring the omitted directory for every file in the rebase. Its `CACHEDIR.TAG` was omitted too, so its files would then be saved as sources.
+**Second attempt.** Another tester found that a saved output left its directory's deletions omitted, which made the delta invalid, and that bytecode or a rebuilt page counted as the move of a similar deleted file.
+Those are fixed, equal bytes count at any time, and inodes are tracked under regenerable rules. [Some moves are still missed](moves-under-path-rules-are-missed.md).
+
+**Rejected.** Omitting no new output of a commit that deletes a file needs no heuristic, but two runs that build at once would then conflict whenever one deletes a source. Restoring the omitted directory for every file in the rebase. Its `CACHEDIR.TAG` was omitted too, so its files would then be saved as sources.
 
 **Cost.** A commit that deletes a file and adds regenerable ones compares their first chunks, as under exclude rules. Not measured.
 A moved file that was also rewritten by more than half is recognized only where the backend knows its inode.

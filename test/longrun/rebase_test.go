@@ -68,6 +68,12 @@ var rebaseScripts = map[string]string{
 		stop_run
 		snapws rebase m --live; test -e m/data.duckdb.wal`,
 
+	"MovedFileOutlivesItsDeletedSource": `
+		snapws create $WS; upstream 'seq 3 >notes'; snapws config $WS --exclude '*.bak'
+		snapws mount $WS m --cgroup $CGROUP; mv m/notes m/notes.bak
+		upstream 'rm notes'; snapws rebase m --live --merge text
+		equals "$(list_changes m)" added:notes.bak`,
+
 	"WriterOfOtherFilesDoesNotBlock": createMount + `
 		start_run 'touch $TOP/ready; while :; do echo line >>kept/log; echo >kept/scratch; rm kept/scratch; done'
 		for value in 2 3 4; do

@@ -38,3 +38,12 @@ func TestChoiceKeepsAnUnrelatedFileOfEqualContent(t *testing.T) {
 		}
 	})
 }
+
+func TestUnionNeverJoinsAMoveWhoseTimeChanged(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo count=1 > old.txt; touch -d 2020-01-01 old.txt")
+		r := w.mount(0, "mv old.txt new.txt; echo count=2 > new.txt")
+		w.change("mv old.txt new.txt; touch new.txt")
+		r.failCommit(union, client.ErrConflict)
+	})
+}

@@ -16,6 +16,7 @@ func TestOnlyOutputsAreOmitted(t *testing.T) {
 		"rebase after an omission": testRebaseAfterOmission, "put": testPutOfRegenerablePath,
 		"deletion after an omitted replacement": testDeletionAfterOmittedReplacement,
 		"other moves":                           testOtherMovesToRegenerablePaths, "database in an omitted directory": testDatabaseInOmittedDirectory,
+		"deletions of a saved output": testDeletionsOfRequiredOutputs, "similar outputs": testOutputsThatResembleADeletedFile,
 	})
 }
 
@@ -81,6 +82,9 @@ func testOtherMovesToRegenerablePaths(t *testing.T, cluster *testcluster.Cluster
 		script, path, expected string
 		step                   func(*run)
 	}{
+		{"mv results build/rotated; echo new > results", "build/rotated", original, func(*run) {}},
+		{"cp results build; rm results", "build/results", original, func(*run) {}},
+		{"mv results build/final; seq 99 > build/final", "build/final", runShell(t, "/", "seq 99"), func(*run) {}},
 		{"mv index build/old", "build/old/a", "a\n", func(*run) {}},
 		{"echo 4 >> results; mv results build/results", "build/results", original + "4\n", func(*run) {}},
 		{"mv results build/new", "build/new", original, func(r *run) { r.commit(client.CommitOptions{Paths: []string{"build"}}) }},
@@ -104,4 +108,29 @@ func testDatabaseInOmittedDirectory(t *testing.T, cluster *testcluster.Cluster) 
 	r.execute("cd build; " + createHistoryDatabase).rebase(client.RebaseOptions{})
 	r.commit(plain)
 	require.Contains(t, w.readHead(), "build/History")
+}
+
+func testDeletionsOfRequiredOutputs(t *testing.T, cluster *testcluster.Cluster) {
+	for _, c := range []struct {
+		script   string
+		paths    []string
+		expected files
+	}{
+		{"rm -r build/d; mv results build/d; echo 1 > build/output", nil, files{"build/d": "r\n", "other": "1\n"}},
+		{"mv build/d build/e", []string{"build"}, files{"build/e/a": "a\n", "results": "r\n", "other": "1\n"}},
+	} {
+		w := newWorkspace(t, cluster, "mkdir -p build/d; echo a > build/d/a; echo r > results").setRules(regenerableBuild)
+		r := w.mount(0, c.script)
+		w.change("echo 1 > other")
+		r.commit(client.CommitOptions{Paths: c.paths})
+		require.Equal(t, c.expected, w.readHead(), c.script)
+	}
+}
+
+func testOutputsThatResembleADeletedFile(t *testing.T, cluster *testcluster.Cluster) {
+	const build = "mkdir -p __pycache__; (seq 50; echo $run) | tee build/index.html > __pycache__/x.cpython-311.pyc"
+	w := newWorkspace(t, cluster, "mkdir build; seq 50 | tee page.html x.py > build/index.html").setRules(regenerableBuild)
+	r := w.mount(0, "rm page.html x.py; run=own; "+build)
+	w.change("run=upstream; " + build)
+	r.commit(plain)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 // A file that was edited in place keeps its inode, which identifies it at its new path. An editor that replaces the file, as sed -i does,
@@ -19,8 +20,10 @@ import (
 // maxSimilarityCandidates bounds the files of each side that are compared pairwise. Beyond it, only files of one name are.
 const maxSimilarityCandidates = 64
 
-// HasExcludeRules reports whether a commit must recognize the files that the run moves.
-func (l *CommitState) HasExcludeRules() bool { return l.rules.HasExcludeRules() }
+// TracksFiles reports whether a commit under rules needs inodes to recognize the files that the run moves.
+func TracksFiles(rules *pb.PathRules) bool {
+	return len(rules.GetExclude())+len(rules.GetRegenerable()) > 0
+}
 
 // findEditedMoves returns the paths of the targets that are edited versions of the deleted files in sources. Both hold regular files.
 func (l *CommitState) findEditedMoves(ctx context.Context, capture *snapshot.Capture, sources, targets []manifest.Entry) (moved []string, _ error) {

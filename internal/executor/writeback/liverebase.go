@@ -278,6 +278,11 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 		path := string(message.GetEntry().GetPath())
 		message.DirectoryId, messages[path] = uint64(cmp.Or(directoryIDs[path], l.saved[path].directoryID)), message
 	}
+	for path, isRetained := range p.isRetained {
+		if isRetained && !head.Get(path).Exists() && p.To.Get(path).Exists() {
+			messages[path] = &pb.SavedPath{Entry: head.Get(path).ToProto(), DirectoryId: retainedID}
+		}
+	}
 	for path, message := range messages {
 		if !p.To.Get(path).HasSameContent(head.Get(path)) {
 			message.ChangeSetId = []byte(l.saved[path].changeSetID)

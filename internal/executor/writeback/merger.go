@@ -230,6 +230,9 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 	case wasFile && slices.Equal(ancestor.Chunks, c.after.Chunks): // Only the mode or the name changed here.
 	case wasFile && slices.Equal(ancestor.Chunks, upstream.Chunks):
 		content = sides.ours
+	case !c.before.Exists() && (m.hasContentOfMoveSource(c.after) || m.hasContentOfMoveSource(upstream)):
+		m.unresolved[path] = "both sides may have moved one file here, and its modification time has changed"
+		return nil
 	default:
 		if content, err = m.mergeContent(path, sides, content); err != nil {
 			m.unresolved[path] = err.Error()

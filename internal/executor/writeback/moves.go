@@ -57,6 +57,11 @@ func (m *merger) findAncestor(c change, upstream manifest.Entry) manifest.Entry 
 	return c.before
 }
 
+// hasContentOfMoveSource reports whether entry has the bytes, if any, of a file that both sides deleted.
+func (m *merger) hasContentOfMoveSource(entry manifest.Entry) bool {
+	return entry.Size > 0 && len(m.getMoveSources()[getContentKey(entry)]) > 0
+}
+
 // mayBeEditedMove reports whether two new files may both be edits of a moved file, whose lines a union would double.
 func (m *merger) mayBeEditedMove(ourContent, theirContent []byte) bool {
 	if len(m.getMoveSources()) == 0 {

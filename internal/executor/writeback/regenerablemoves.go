@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"path"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -22,15 +23,21 @@ func (l *CommitState) findRequiredOutputs(ctx context.Context, capture *snapshot
 
 // findRegenerableMoves returns the regenerable paths to which the run moved other saved files. No tool can make those again.
 func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapshot.Capture, changes changeList) (map[string]bool, error) {
-	missing := map[manifest.Digest][]manifest.Entry{}
+	isDeletedName := map[string]bool{}
+	// overwrittenTimes has the files that the run may have moved away and created again, as in a rotation.
+	overwrittenTimes := map[contentKey]int64{}
+	missing := map[contentKey][]manifest.Entry{}
 	for c := range changes.all() {
 		isDeleted := c.before.Exists() && c.before.Kind != manifest.Directory && c.after.Kind != c.before.Kind
 		if isDeleted && !l.isRegenerableIn(c.before.Path, l.savedTree) {
-			missing[digestData(c.before)] = append(missing[digestData(c.before)], c.before)
+			missing[getContentKey(c.before)] = append(missing[getContentKey(c.before)], c.before)
+			isDeletedName[path.Base(c.before.Path)] = true
+		} else if !isDeleted && c.before.Size > 0 && !l.isRegenerableIn(c.before.Path, l.savedTree) {
+			overwrittenTimes[getContentKey(c.before)] = c.before.ModifiedNanos
 		}
 	}
-	isMoved, isFound := map[string]bool{}, map[manifest.Digest]bool{}
-	if len(missing) == 0 {
+	isMoved, isFound := map[string]bool{}, map[contentKey]bool{}
+	if len(missing)+len(overwrittenTimes) == 0 {
 		return isMoved, nil
 	}
 	var targets, overwritten []manifest.Entry
@@ -38,22 +45,26 @@ func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapsho
 		if !c.after.Exists() || c.after.Kind == manifest.Directory {
 			continue
 		}
-		digest, isRegenerable := digestData(c.after), l.isRegenerableIn(c.after.Path, capture.Tree)
+		key, isRegenerable := getContentKey(c.after), l.isRegenerableIn(c.after.Path, capture.Tree)
 		// Only its time tells an empty file from the others.
 		isSource := func(source manifest.Entry) bool {
 			return source.Kind != manifest.File || source.Size > 0 || source.ModifiedNanos == c.after.ModifiedNanos
 		}
-		if slices.ContainsFunc(missing[digest], isSource) {
-			isMoved[c.after.Path], isFound[digest] = isRegenerable, true
-		} else if isRegenerable && c.after.Kind == manifest.File && !c.before.Exists() {
+		if slices.ContainsFunc(missing[key], isSource) {
+			isMoved[c.after.Path], isFound[key] = isRegenerable, true
+		} else if modifiedNanos, ok := overwrittenTimes[key]; ok && modifiedNanos == c.after.ModifiedNanos {
+			isMoved[c.after.Path] = isRegenerable
+		} else if !isRegenerable || c.after.Kind != manifest.File || path.Ext(c.after.Path) == ".pyc" {
+			continue // Bytecode has the text of its module.
+		} else if !c.before.Exists() {
 			targets = append(targets, c.after)
-		} else if isRegenerable && c.after.Kind == manifest.File {
+		} else if isDeletedName[path.Base(c.after.Path)] {
 			overwritten = append(overwritten, c.after) // Its inode says nothing, because an edited output is copied up too.
 		}
 	}
 	var sources []manifest.Entry
-	for digest, entries := range missing {
-		if !isFound[digest] && entries[0].Kind == manifest.File {
+	for key, entries := range missing {
+		if !isFound[key] && entries[0].Kind == manifest.File {
 			sources = append(sources, entries...)
 		}
 	}
@@ -65,8 +76,8 @@ func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapsho
 		return isMoved, err
 	}
 	similar, err := l.findSimilarFiles(ctx, capture, slices.DeleteFunc(sources, func(source manifest.Entry) bool { return source.Size == 0 }), overwritten)
-	for _, path := range slices.Concat(edited, similar) {
-		isMoved[path] = true
+	for _, target := range slices.Concat(edited, similar) {
+		isMoved[target] = true
 	}
 	return isMoved, err
 }

@@ -111,7 +111,7 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 // classifyChanges gives each change its role. Storage omits all regenerable changes or none, so the rest must be a valid delta:
 // a directory that another change needs is not regenerable. Nor are the changes of a run that only removes regenerable files.
 func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifier) (hasOutputs bool) {
-	isRebuilt, isNeeded := map[string]bool{}, map[string]bool{}
+	isRebuilt, isNeeded, isSavedFile := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for change := range c.changes.all() {
 		if !change.after.Exists() {
 			continue
@@ -121,7 +121,7 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 			// The caller of a put has no other copy, and a file that commit --path names may be the target of an unselected move.
 			isRequired := change.group != nil || c.isRequiredOutput[change.after.Path] || c.isTransient || c.isNamedOutput(classifier, change.after)
 			role = classifier.classifyFile(ctx, change.after, isRequired)
-		} else if change.group == nil && classifier.findRegenerableRoot(change.after) != "" {
+		} else if change.group == nil && classifier.findRegenerableRoot(change.after) != "" && !c.isNamedOutput(classifier, change.after) {
 			role = roleRegenerable
 		}
 		if hasOutputs = hasOutputs || isOutputRole(role); role != roleSource {
@@ -130,6 +130,7 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 		if root := classifier.findRegenerableRoot(change.after); role == roleRegenerable {
 			isRebuilt[root] = true
 		} else if root != "" {
+			isSavedFile[change.after.Path] = change.after.Kind != manifest.Directory
 			for ancestor := range manifest.Ancestors(change.after.Path) {
 				isNeeded[ancestor] = true
 			}
@@ -139,7 +140,10 @@ func (c *commit) classifyChanges(ctx context.Context, classifier *buildClassifie
 		c.times.roles[directory] = roleNone
 	}
 	for change := range c.changes.all() {
-		if len(isRebuilt) > 0 && !change.after.Exists() && change.group == nil && isRebuilt[classifier.findRegenerableRoot(change.before)] {
+		if len(isRebuilt) == 0 || change.after.Exists() || change.group != nil || isBelowAny(change.after.Path, isSavedFile) {
+			continue
+		}
+		if isRebuilt[classifier.findRegenerableRoot(change.before)] && !c.isNamedOutput(classifier, change.before) {
 			c.times.roles[change.after.Path] = roleRegenerable
 		}
 	}
