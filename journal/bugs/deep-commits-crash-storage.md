@@ -7,8 +7,9 @@
   ends its step, and the leader refuses an entry with over 65,536 or 16 MiB. That check is the leader's and not apply's, so it also holds at format version 1. One scan of collection lists at most 256 MiB of keys.
   The leader has at most four such entries, or steps of staged commits, of one workspace in progress, so that other workspaces wait for few of them.
 - **Failed attempt.** The leader first refused at the executors' bound, which an executor of the release reaches with 1,000 files in separate trees of depth 9.
-- **Second cause.** With those bounds alone, three nodes on a loaded machine finished none of the 24 commits in 9 minutes: a path's summary keys grew with the square of its depth.
-  A workspace that is created at format version 2 keys the summary of a directory above 128 bytes by its hash. Older workspaces keep their keys, and stay that slow at such depths.
-- **Cost.** Such a commit is staged. An executor of the release gets `limit_exceeded` beyond the leader's bound, and keeps its changes.
+- **Summary keys.** Those of one path grew with the square of its depth, to 4 MB.
+  A workspace that is created at format version 2 keys the summary of a directory above 128 bytes by its hash. Older workspaces keep their keys.
+- **Cost** (not measured apart from the executors' scans, which take minutes for those commits on a loaded machine). Such a commit is staged.
+  An executor of the release gets `limit_exceeded` beyond the leader's bound, and keeps its changes.
 - **Tests.** `TestSummariesOfADeepPathAreSmallAndAreCollected`, `TestCommitWithManyAncestorsIsSaved`,
   `TestApplyBatchIsBoundedByItsWrites`, `TestBatchEndsAtItsAncestors`, `TestLeaderRefusesOnlyExcessiveAncestors`, `TestLargeCommitsOfAWorkspaceWaitForEachOther`, `TestForkOfDeepChangesDoesBoundedWorkPerEntry`.
