@@ -52,7 +52,9 @@ func Check(descriptor int, path string) error {
 		if mount := namespaces[0].mounts[int(stat.Mnt_id)]; mount != nil {
 			mountPoint = namespaces[0].locateMountPoint(mount)
 		}
-		isInherited := func(n *namespace, mount *mountinfo.Info) bool { return n.locateMountPoint(mount) == mountPoint }
+		isInherited := func(n *namespace, mount *mountinfo.Info) bool {
+			return n.locateMountPoint(mount) == mountPoint || n.isMountedInChrootAt(mount, path)
+		}
 		return cmp.Or(checkBindMounts(namespaces, location{target, "/"}, path, isInherited), checkFileSystemUsers(namespaces, target, path, false))
 	})
 }
@@ -79,7 +81,7 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 	return runCheck(func(namespaces []*namespace) error {
 		directory := locate(namespaces[0].mounts[int(stat.Mnt_id)], path)
 		isOwnCover := func(n *namespace, mount *mountinfo.Info) bool {
-			return !strings.HasPrefix(mount.Options, "rw") && n.locateMountPoint(mount) == directory
+			return !strings.HasPrefix(mount.Options, "rw") && (n.locateMountPoint(mount) == directory || n.isMountedInChrootAt(mount, path))
 		}
 		if err := checkBindMounts(namespaces, directory, path, isOwnCover); err != nil {
 			return err
@@ -144,6 +146,18 @@ func isWithin(path, directory string) bool {
 
 func (n *namespace) locateMountPoint(mount *mountinfo.Info) location {
 	return locate(n.mounts[mount.Parent], mount.Mountpoint)
+}
+
+// isMountedInChrootAt reports whether mount, whose parent mount a partial table lacks, covers the directory that this process has at path.
+func (n *namespace) isMountedInChrootAt(mount *mountinfo.Info, path string) bool {
+	if !n.isPartial || n.mounts[mount.Parent] != nil || filepath.Base(mount.Mountpoint) != filepath.Base(path) {
+		return false
+	}
+	const flags, mask = unix.AT_STATX_DONT_SYNC, unix.STATX_INO | unix.STATX_MNT_ID
+	var actual, expected unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, "/proc/"+n.processes[0].pid+"/root"+filepath.Dir(mount.Mountpoint), flags, mask, &actual) == nil &&
+		unix.Statx(unix.AT_FDCWD, filepath.Dir(path), flags, mask, &expected) == nil &&
+		int(actual.Mnt_id) == mount.Parent && actual.Ino == expected.Ino && actual.Dev_major == expected.Dev_major && actual.Dev_minor == expected.Dev_minor
 }
 
 // checkBindMounts returns busy if directory, which is at path, or a descendant is the root of a mount that isExempt does not accept.
