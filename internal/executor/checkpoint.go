@@ -55,7 +55,7 @@ func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Durati
 		return nil, tree, err
 	}
 	capture, err := flushIfPossible(s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		options := m.commitState.AddCaptureOptions(snapshot.CaptureOptions{AllowOpenFiles: true})
+		options := m.commitState.AddCaptureOptions(snapshot.CaptureOptions{AllowOpenFiles: true, AllowTornFiles: true})
 		return s.selectCapturedMount(m, options).Capture(ctx, options)
 	}))(ctx)
 	if err != nil {

@@ -95,8 +95,24 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	if err := cmp.Or(next.checkCopiedBytes(), checkVisibleToCaller(ctx, spec.Target), plan.Inherit(ctx, capture)); err != nil {
 		return err
 	}
+	if err := inheritTornFiles(ctx, capture, description.GetTornPaths()); err != nil {
+		return err
+	}
 	s.recoverRebasedView(ctx, next)
 	return s.store.Add(next.id, record)
+}
+
+// inheritTornFiles makes a resumed mount refuse to save the files at paths, as the original does.
+func inheritTornFiles(ctx context.Context, captureMount writeback.CaptureFunc, paths [][]byte) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	capture, err := captureMount(ctx)
+	if err != nil {
+		return err
+	}
+	defer capture.Close()
+	return capture.MarkTornFiles(paths)
 }
 
 // createSpool returns a file of size bytes in the data directory, which has no name.

@@ -548,7 +548,9 @@ type CheckpointDescription struct {
 	Directories   []*DirectoryLocation `protobuf:"bytes,5,rep,name=directories,proto3" json:"directories,omitempty"`
 	HasReadFailed bool                 `protobuf:"varint,6,opt,name=has_read_failed,json=hasReadFailed,proto3" json:"has_read_failed,omitempty"`
 	// Why the mount's base was damaged, or empty.
-	BaseDamage    string `protobuf:"bytes,7,opt,name=base_damage,json=baseDamage,proto3" json:"base_damage,omitempty"`
+	BaseDamage string `protobuf:"bytes,7,opt,name=base_damage,json=baseDamage,proto3" json:"base_damage,omitempty"`
+	// The changed files that a power loss may have left incomplete.
+	TornPaths     [][]byte `protobuf:"bytes,8,rep,name=torn_paths,json=tornPaths,proto3" json:"torn_paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +632,13 @@ func (x *CheckpointDescription) GetBaseDamage() string {
 		return x.BaseDamage
 	}
 	return ""
+}
+
+func (x *CheckpointDescription) GetTornPaths() [][]byte {
+	if x != nil {
+		return x.TornPaths
+	}
+	return nil
 }
 
 // The path that a saved directory had in the mount, which may have renamed it.
@@ -1096,7 +1105,7 @@ const file_mount_proto_rawDesc = "" +
 	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
-	"isTimeOnly\"\xdd\x02\n" +
+	"isTimeOnly\"\xfc\x02\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1106,7 +1115,9 @@ const file_mount_proto_rawDesc = "" +
 	"\vdirectories\x18\x05 \x03(\v2\x1c.snapws.v1.DirectoryLocationR\vdirectories\x12&\n" +
 	"\x0fhas_read_failed\x18\x06 \x01(\bR\rhasReadFailed\x12\x1f\n" +
 	"\vbase_damage\x18\a \x01(\tR\n" +
-	"baseDamage\"F\n" +
+	"baseDamage\x12\x1d\n" +
+	"\n" +
+	"torn_paths\x18\b \x03(\fR\ttornPaths\"F\n" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +

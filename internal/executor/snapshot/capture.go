@@ -23,6 +23,8 @@ type Capture struct {
 	Tree manifest.Tree
 	// Skipped is sorted by path.
 	Skipped []Skipped
+	// TornPaths is empty without CaptureOptions.AllowTornFiles.
+	TornPaths []string
 	// BaseDirectories is set by a backend whose mounts are plain directories.
 	BaseDirectories BaseDirectories
 	// Selection is that of the CaptureOptions.

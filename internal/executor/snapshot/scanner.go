@@ -46,6 +46,8 @@ type ScannerConfig struct {
 	StateDirectory string
 	// RestartNanos is the GetFileClock of the last recovery before which unsynced writes may have been lost, or 0.
 	RestartNanos int64
+	// TornFilesDirectory is the private directory in which MarkTornFiles stores its marks. It is empty for an import.
+	TornFilesDirectory string
 	// Owner is that of a copy. The Scanner reads no foreign entry that Owner may not.
 	Owner Credentials
 	// Flusher is nil for an import.
@@ -78,7 +80,9 @@ type Scanner struct {
 
 	// mutex guards the remaining fields and temporary mode changes.
 	mutex sync.Mutex
-	cache map[fileVersion]cachedFile
+	// tornMarks maps the inode of each file of MarkTornFiles to its ctime then. It is nil until loadTornMarks has read it.
+	tornMarks map[uint64]int64
+	cache     map[fileVersion]cachedFile
 	// previousTree is the tree of the last capture, or the base's. previousRoot has its nodes, if IsUpper is set.
 	previousTree manifest.Tree
 	previousRoot *node
@@ -214,8 +218,9 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		return nil, err
 	}
 	resolver, tree, err := resolve(root)
+	var tornPaths []string
 	if err == nil {
-		err = s.checkNotTorn(root, tree, options)
+		tornPaths, err = s.findTornFiles(root, tree, options)
 	}
 	if err == nil && !options.AllowOpenFiles && !options.SinglePass {
 		err = s.checkClosed(w, first, root, tree, options)
@@ -231,7 +236,7 @@ func (s *Scanner) attemptCapture(w *workers, options CaptureOptions) (*Capture, 
 		return nil, os.NewSyscallError("fcntl", err)
 	}
 	return &Capture{
-		Tree: tree, Skipped: addFlattened(resolver.skipped, root), Selection: options.Selection,
+		Tree: tree, Skipped: addFlattened(resolver.skipped, root), Selection: options.Selection, TornPaths: tornPaths,
 		scanner: s, root: root, views: new(sync.Map), directory: os.NewFile(uintptr(directory), "capture"),
 	}, nil
 }

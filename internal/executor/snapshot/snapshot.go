@@ -147,6 +147,8 @@ type CaptureOptions struct {
 	Exclude func(path string, isDirectory bool) bool
 	// AllowOpenFiles captures files that are open for writing as they are.
 	AllowOpenFiles bool
+	// AllowTornFiles lists the files that a power loss may have left incomplete in Capture.TornPaths, instead of failing with base_damaged.
+	AllowTornFiles bool
 	// SinglePass gives up atomicity, so that a running writer does not make the
 	// capture busy. The result is fit for display, not for a commit.
 	SinglePass bool

@@ -1,6 +1,12 @@
 package snapshot
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"unsafe"
 
@@ -8,30 +14,89 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 // A power loss can keep a file's new name or size without its data. Nothing tells afterwards whether the run had synced
 // the file, and one that it had must stay committable. So a capture refuses the files that look as such a loss leaves them.
 
-// checkNotTorn returns base_damaged if a selected file of tree differs from options.Saved, has not changed since the restart, and seems to lack data.
-func (s *Scanner) checkNotTorn(root *node, tree manifest.Tree, options CaptureOptions) error {
-	if s.RestartNanos == 0 || options.Saved == nil || options.SinglePass {
-		return nil
+// tornMarksName is the file in ScannerConfig.TornFilesDirectory that holds Scanner.tornMarks.
+const tornMarksName = "torn-files.json"
+
+// findTornFiles returns the selected files of tree that differ from options.Saved and may be incomplete.
+// Without options.AllowTornFiles, it returns base_damaged for the first.
+func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureOptions) (paths []string, _ error) {
+	if options.Saved == nil || options.SinglePass {
+		return nil, nil
+	}
+	if err := s.loadTornMarks(); err != nil || s.RestartNanos == 0 && len(s.tornMarks) == 0 {
+		return nil, err
 	}
 	for before, after := range manifest.Diff(*options.Saved, tree) {
-		if after.Kind != manifest.File || slices.Equal(before.Chunks, after.Chunks) || options.Selection != nil && !options.Selection.Contains(after.Path) {
+		isSaved := before.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks)
+		if after.Kind != manifest.File || isSaved || options.Selection != nil && !options.Selection.Contains(after.Path) {
 			continue
 		}
-		if n := root.findDescendant(after.Path); !n.hasLocalData() || n.version.changedNanos == 0 || n.version.changedNanos >= s.RestartNanos {
+		if !s.isTorn(root.findDescendant(after.Path), before, after) {
 			continue
 		}
-		// Writeback ends at a page boundary.
-		if after.Size < before.Size && after.Size%blockSize == 0 || s.lacksData(before, after) {
-			return apierror.New(apierror.BaseDamaged, "%q may be incomplete: the machine stopped after the run changed it, and it is cut short or has unwritten parts; "+
-				"nothing was saved: restore the file, or run `touch -a` on it to save it as it is", after.Path)
+		if !options.AllowTornFiles {
+			return nil, apierror.New(apierror.BaseDamaged, "%q may be incomplete: the machine stopped after the run changed it, "+
+				"and it is cut short or has unwritten parts; nothing was saved: restore the file, or run `touch -a` on it to save it as it is", after.Path)
 		}
+		paths = append(paths, after.Path)
 	}
+	return paths, nil
+}
+
+// isTorn reports whether file, whose node is n, has not changed since it was marked, or has not changed since the restart and seems to lack data.
+func (s *Scanner) isTorn(n *node, saved, file manifest.Entry) bool {
+	if !n.hasLocalData() || n.version.changedNanos == 0 {
+		return false
+	}
+	if n.version.changedNanos <= s.tornMarks[n.version.inode] {
+		return true
+	}
+	// Writeback ends at a page boundary.
+	return n.version.changedNanos < s.RestartNanos && (file.Size < saved.Size && file.Size%blockSize == 0 || s.lacksData(saved, file))
+}
+
+// loadTornMarks needs the mutex.
+func (s *Scanner) loadTornMarks() error {
+	if s.tornMarks != nil || s.TornFilesDirectory == "" {
+		return nil
+	}
+	marks, path := map[uint64]int64{}, filepath.Join(s.TornFilesDirectory, tornMarksName)
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &marks)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("load %q: %w", path, err)
+	}
+	s.tornMarks = marks
 	return nil
+}
+
+// MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until their ctime advances.
+// The mount must have been created with those files among its changes.
+func (c *Capture) MarkTornFiles(paths [][]byte) error {
+	s, marks := c.scanner, map[uint64]int64{}
+	for _, path := range paths {
+		n := c.root.findDescendant(string(path))
+		if n == nil || !n.hasLocalData() || n.version.changedNanos == 0 {
+			return apierror.New(apierror.Busy, "%q changed before it was marked as incomplete", path)
+		}
+		marks[n.version.inode] = n.version.changedNanos
+	}
+	data, err := json.Marshal(marks)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.tornMarks = marks
+	return durable.WriteFile(filepath.Join(s.TornFilesDirectory, tornMarksName), data, 0o600)
 }
 
 // lacksData reports whether a file has a range that was never written, or has grown by zeros. Formats that pad with zeros fill their last sector.

@@ -143,6 +143,9 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	for _, entry := range manifest.Diff(l.base.Tree(), capture.Tree) {
 		description.Changes = append(description.Changes, entry.ToProto())
 	}
+	for _, path := range capture.TornPaths {
+		description.TornPaths = append(description.TornPaths, []byte(path))
+	}
 	l.verifyReplacedChunks(changes)
 	if damage := l.base.CheckIntegrity(); damage != nil {
 		description.BaseDamage = strings.ToValidUTF8(damage.Error(), "\uFFFD")

@@ -103,6 +103,7 @@ func (m *mount) openUpper(spec snapshot.Spec, isNew bool) (err error) {
 	}
 	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
 		Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: directory, Flusher: m.flusher, RestartNanos: m.record.RestartNanos,
+		TornFilesDirectory: directory,
 	})
 	return err
 }

@@ -111,8 +111,11 @@ func (m *mount) openFlusher(isNew bool) (err error) {
 	return err
 }
 
-// getAttachment identifies the boot and the mount of the copy's file system. While it stays the same, so does the page cache.
+// getAttachment identifies the boot, and the superblock or else the mount of the copy's file system. While it stays the same, so does the page cache.
 func (m *mount) getAttachment() string {
+	if superblockID := findSuperblockID(m.target.Parent); superblockID != "" {
+		return m.backend.bootID + superblockID
+	}
 	var stat unix.Statx_t
 	_ = unix.Statx(m.target.Parent, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &stat) // The boot ID then decides alone.
 	return m.backend.bootID + strconv.FormatUint(stat.Mnt_id, 10)

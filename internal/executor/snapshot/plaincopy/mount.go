@@ -163,7 +163,7 @@ func (m *mount) openRoot(name string, spec snapshot.Spec) (err error) {
 		m.rootID = snapshot.FileID{Device: stat.Dev, Inode: stat.Ino}
 		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
 			Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher, StateDirectory: m.backend.state.GetPath(m.id),
-			RestartNanos: m.record.RestartNanos,
+			RestartNanos: m.record.RestartNanos, TornFilesDirectory: m.backend.state.GetPath(m.id),
 		})
 	}
 	return err
