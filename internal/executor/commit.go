@@ -234,7 +234,8 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 		return nil, err
 	}
 	defer plan.Close()
-	next.record.MovedBytes = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes)
+	exempt := capture.CountExemptFiles(m.view.Tree(), m.record.GetExemptFiles())
+	next.record.MovedBytes, next.record.ExemptFiles = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes, exempt)
 	if err := s.store.Add(next.id, next.record); err != nil {
 		return nil, err
 	}

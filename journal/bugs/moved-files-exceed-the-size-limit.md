@@ -7,9 +7,11 @@
 **Cause.** Such a change takes no space in an overlay, but the new mount gets a full copy of each changed file.
 
 **Fix.** The new mount's limit is raised by those files, each file of the base at most once.
+The first version counted only files that leave the new base, so a second tester got the same refusal with a hard link, and with a moved file that upstream had deleted.
+The exempt files are now counted by content in the old mount, and passed on through rebases and checkpoints.
 
-**Cost.** One more pass over the changes; not measured. A run that deletes such a copy can use its space until its next rebase.
+**Cost.** Two more passes over the changes of a rebase, and one for a checkpoint; not measured. A run that deletes such a copy can use its space until its next rebase.
 
-**Not covered.** A sparse file is still written densely, and counts in full.
+**Not covered.** A sparse file is still written densely, and counts in full. A second hard link to the same content counts as a copy, because a run could otherwise fill the disk with links and a rebase.
 
-**Test.** `TestMovedFilesDoNotCountAgainstTheSizeLimit`.
+**Tests.** `test/writeback/movedfiles_test.go`.

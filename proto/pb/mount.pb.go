@@ -46,8 +46,10 @@ type LocalMount struct {
 	MountedNs     int64             `protobuf:"varint,16,opt,name=mounted_ns,json=mountedNs,proto3" json:"mounted_ns,omitempty"`
 	SizeLimit     int64             `protobuf:"varint,17,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
 	// The files of the base that the run had only moved or given another mode, and that a rebase or a resume has copied. They do not count against size_limit.
-	MovedBytes  int64  `protobuf:"varint,80,opt,name=moved_bytes,json=movedBytes,proto3" json:"moved_bytes,omitempty"`
-	MountSocket []byte `protobuf:"bytes,18,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
+	MovedBytes int64 `protobuf:"varint,80,opt,name=moved_bytes,json=movedBytes,proto3" json:"moved_bytes,omitempty"`
+	// The number of such files by content key, where the base does not show that they were moved.
+	ExemptFiles map[string]int64 `protobuf:"bytes,81,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	MountSocket []byte           `protobuf:"bytes,18,opt,name=mount_socket,json=mountSocket,proto3" json:"mount_socket,omitempty"`
 	// Empty if storage had none for the generation.
 	KeyedDigest []byte `protobuf:"bytes,19,opt,name=keyed_digest,json=keyedDigest,proto3" json:"keyed_digest,omitempty"`
 	DigestKey   []byte `protobuf:"bytes,20,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
@@ -231,6 +233,13 @@ func (x *LocalMount) GetMovedBytes() int64 {
 		return x.MovedBytes
 	}
 	return 0
+}
+
+func (x *LocalMount) GetExemptFiles() map[string]int64 {
+	if x != nil {
+		return x.ExemptFiles
+	}
+	return nil
 }
 
 func (x *LocalMount) GetMountSocket() []byte {
@@ -550,7 +559,9 @@ type CheckpointDescription struct {
 	// Why the mount's base was damaged, or empty.
 	BaseDamage string `protobuf:"bytes,7,opt,name=base_damage,json=baseDamage,proto3" json:"base_damage,omitempty"`
 	// The changed files that a power loss may have left incomplete.
-	TornPaths     [][]byte `protobuf:"bytes,8,rep,name=torn_paths,json=tornPaths,proto3" json:"torn_paths,omitempty"`
+	TornPaths [][]byte `protobuf:"bytes,8,rep,name=torn_paths,json=tornPaths,proto3" json:"torn_paths,omitempty"`
+	// The number of changed files by content key that do not count against a size limit.
+	ExemptFiles   map[string]int64 `protobuf:"bytes,9,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +648,13 @@ func (x *CheckpointDescription) GetBaseDamage() string {
 func (x *CheckpointDescription) GetTornPaths() [][]byte {
 	if x != nil {
 		return x.TornPaths
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetExemptFiles() map[string]int64 {
+	if x != nil {
+		return x.ExemptFiles
 	}
 	return nil
 }
@@ -1034,7 +1052,8 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xac\t\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xb7\n" +
+	"\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1061,7 +1080,8 @@ const file_mount_proto_rawDesc = "" +
 	"\n" +
 	"size_limit\x18\x11 \x01(\x03R\tsizeLimit\x12\x1f\n" +
 	"\vmoved_bytes\x18P \x01(\x03R\n" +
-	"movedBytes\x12!\n" +
+	"movedBytes\x12I\n" +
+	"\fexempt_files\x18Q \x03(\v2&.snapws.v1.LocalMount.ExemptFilesEntryR\vexemptFiles\x12!\n" +
 	"\fmount_socket\x18\x12 \x01(\fR\vmountSocket\x12!\n" +
 	"\fkeyed_digest\x18\x13 \x01(\fR\vkeyedDigest\x12\x1d\n" +
 	"\n" +
@@ -1083,7 +1103,10 @@ const file_mount_proto_rawDesc = "" +
 	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
+	"\x10ExemptFilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcc\x02\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1105,7 +1128,7 @@ const file_mount_proto_rawDesc = "" +
 	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
-	"isTimeOnly\"\xfc\x02\n" +
+	"isTimeOnly\"\x92\x04\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1117,7 +1140,11 @@ const file_mount_proto_rawDesc = "" +
 	"\vbase_damage\x18\a \x01(\tR\n" +
 	"baseDamage\x12\x1d\n" +
 	"\n" +
-	"torn_paths\x18\b \x03(\fR\ttornPaths\"F\n" +
+	"torn_paths\x18\b \x03(\fR\ttornPaths\x12T\n" +
+	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x1a>\n" +
+	"\x10ExemptFilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"F\n" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
@@ -1167,7 +1194,7 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
 	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
@@ -1179,47 +1206,51 @@ var file_mount_proto_goTypes = []any{
 	(*CommitState)(nil),           // 7: snapws.v1.CommitState
 	(*RebasedBase)(nil),           // 8: snapws.v1.RebasedBase
 	nil,                           // 9: snapws.v1.LocalMount.LabelsEntry
-	(*WorkspaceInfo)(nil),         // 10: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),                 // 11: snapws.v1.Owner
-	(*MountRequest)(nil),          // 12: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 13: snapws.v1.Entry
-	(ChangeRole)(0),               // 14: snapws.v1.ChangeRole
-	(*Command)(nil),               // 15: snapws.v1.Command
-	(*CommitResponse)(nil),        // 16: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 17: snapws.v1.PathRules
-	(*Error)(nil),                 // 18: snapws.v1.Error
-	(*CommitRequest)(nil),         // 19: snapws.v1.CommitRequest
+	nil,                           // 10: snapws.v1.LocalMount.ExemptFilesEntry
+	nil,                           // 11: snapws.v1.CheckpointDescription.ExemptFilesEntry
+	(*WorkspaceInfo)(nil),         // 12: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 13: snapws.v1.Owner
+	(*MountRequest)(nil),          // 14: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 15: snapws.v1.Entry
+	(ChangeRole)(0),               // 16: snapws.v1.ChangeRole
+	(*Command)(nil),               // 17: snapws.v1.Command
+	(*CommitResponse)(nil),        // 18: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 19: snapws.v1.PathRules
+	(*Error)(nil),                 // 20: snapws.v1.Error
+	(*CommitRequest)(nil),         // 21: snapws.v1.CommitRequest
 }
 var file_mount_proto_depIdxs = []int32{
-	10, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	11, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	11, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	12, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	13, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	13, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
 	9,  // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	12, // 4: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	13, // 5: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	14, // 6: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	15, // 7: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
-	1,  // 8: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	16, // 9: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	13, // 10: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	17, // 11: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
-	7,  // 12: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
-	1,  // 13: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
-	4,  // 14: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	16, // 15: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	18, // 16: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	19, // 17: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	18, // 18: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	2,  // 19: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	5,  // 20: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	6,  // 21: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	5,  // 22: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	8,  // 23: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
+	14, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	15, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	16, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	17, // 8: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	1,  // 9: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
+	18, // 10: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	15, // 11: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	19, // 12: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	7,  // 13: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	1,  // 14: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
+	4,  // 15: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
+	11, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
+	18, // 17: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	20, // 18: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	21, // 19: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	20, // 20: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	2,  // 21: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	5,  // 22: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	6,  // 23: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	5,  // 24: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	8,  // 25: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1236,7 +1267,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,3 +35,31 @@ func TestMovedFilesDoNotCountAgainstTheSizeLimit(t *testing.T) {
 		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 1<<20), 0o644), syscall.ENOSPC)
 	}
 }
+
+func TestLinkedAndUpstreamDeletedFilesDoNotCountAgainstTheSizeLimit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	executor, source := cluster.Executors[0], cluster.NewDirectory()
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; for name in moved linked; do head -c 3M /dev/urandom >$name; done; head -c 700K /dev/urandom >small`, source)
+	cluster.Create("ws", source)
+	mount := cluster.Mount(executor, "ws", client.MountOptions{SizeLimit: 1 << 20})
+	testcluster.RunTool(t, "sh", "-ec", `cd "$0"; mv moved renamed; ln linked link; cat small >copied`, mount.Path)
+	other := cluster.Mount(executor, "ws", client.MountOptions{})
+	require.NoError(t, os.Remove(other.Path+"/moved"))
+	_, err := executor.Client.Commit(t.Context(), other.Path, client.CommitOptions{})
+	require.NoError(t, err)
+	for range 2 {
+		_, err := executor.Client.Rebase(t.Context(), mount.Path, client.RebaseOptions{Merge: client.MergeText})
+		require.NoError(t, err)
+		executor.Kill()
+		executor.Restart()
+	}
+	checkpoint, err := executor.Client.Checkpoint(t.Context(), mount.Path, client.CheckpointOptions{})
+	require.NoError(t, err)
+	resumed := cluster.Mount(executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID, SizeLimit: 1 << 20})
+	for _, path := range []string{mount.Path, resumed.Path} {
+		testcluster.RunTool(t, "cmp", source+"/moved", path+"/renamed")
+		testcluster.RunTool(t, "cmp", source+"/linked", path+"/link")
+		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 900<<10), 0o644), syscall.ENOSPC, "the copied file still counts")
+	}
+}

@@ -1,35 +1,78 @@
 package snapshot
 
 import (
+	"encoding/hex"
+
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-// CountMovedBytes returns the blocks of the files of base that changes only move or give another mode. Those take no space
-// in the overlay in which the run does that, but WriteChanges copies them. Each file of base counts once, so the result is at most its size.
-func CountMovedBytes(base manifest.Tree, changes []manifest.Entry) (byteCount int64) {
-	type content struct {
-		size int64
-		hash chunk.Hash
-	}
-	// The counts are of the files that leave their entry, and of those that get a new one.
-	counts := map[content][2]int64{}
-	for before, after := range manifest.Diff(base, base.Apply(changes)) {
+// A file of the base that the run moves, links or gives another mode takes no space in that overlay, but WriteChanges copies it
+// into the next one. Each file of a base is exempt from the size limit at most once, so that links cannot multiply the limit.
+
+// ExemptFiles has the number of changed files that do not count against the size limit, by the key of their content.
+type ExemptFiles = map[string]int64
+
+// contentChanges describes the differences between two trees that concern one content.
+type contentChanges struct {
+	size int64
+	// removedCount is the number of files that leave their entry. addedPaths are those that get a new one.
+	removedCount int64
+	addedPaths   []string
+}
+
+func groupChangesByContent(base, tree manifest.Tree) map[string]contentChanges {
+	groups := map[string]contentChanges{}
+	for before, after := range manifest.Diff(base, tree) {
 		for side, entry := range []manifest.Entry{before, after} {
-			if entry.Kind == manifest.File && entry.Size > 0 && !before.HasSameContent(after) {
-				var hashes []byte
-				for _, hash := range entry.Chunks {
-					hashes = append(hashes, hash[:]...)
-				}
-				key := content{entry.Size, chunk.ComputeHash(hashes)}
-				count := counts[key]
-				count[side]++
-				counts[key] = count
+			if entry.Kind != manifest.File || entry.Size == 0 || before.HasSameContent(after) {
+				continue
 			}
+			var hashes []byte
+			for _, hash := range entry.Chunks {
+				hashes = append(hashes, hash[:]...)
+			}
+			hash := chunk.ComputeHash(hashes)
+			key := hex.EncodeToString(hash[:])
+			group := groups[key]
+			if group.size = entry.Size; side == 0 {
+				group.removedCount++
+			} else {
+				group.addedPaths = append(group.addedPaths, entry.Path)
+			}
+			groups[key] = group
 		}
 	}
-	for key, count := range counts {
-		byteCount += min(count[0], count[1]) * countBlockBytes(manifest.Entry{Size: key.size})
+	return groups
+}
+
+// CountExemptFiles returns the exempt files of c's mount. inherited is the result of CountMovedBytes with which the mount was created.
+func (c *Capture) CountExemptFiles(base manifest.Tree, inherited ExemptFiles) ExemptFiles {
+	exempt := ExemptFiles{}
+	for key, group := range groupChangesByContent(base, c.Tree) {
+		count := max(group.removedCount, inherited[key])
+		for _, path := range group.addedPaths {
+			if count == 0 && !c.root.findDescendant(path).hasLocalData() { // A hard link has no data of its own, unlike a copy.
+				count = 1
+			}
+		}
+		if count = min(count, int64(len(group.addedPaths))); count > 0 {
+			exempt[key] = count
+		}
 	}
-	return byteCount
+	return exempt
+}
+
+// CountMovedBytes returns the blocks of the files of changes that are moved files of base, or were exempt in the previous mount.
+// inherited is the part of exempt that base does not account for.
+func CountMovedBytes(base manifest.Tree, changes []manifest.Entry, exempt ExemptFiles) (byteCount int64, inherited ExemptFiles) {
+	inherited = ExemptFiles{}
+	for key, group := range groupChangesByContent(base, base.Apply(changes)) {
+		count := min(max(group.removedCount, exempt[key]), int64(len(group.addedPaths)))
+		if count > group.removedCount {
+			inherited[key] = count
+		}
+		byteCount += count * countBlockBytes(manifest.Entry{Size: group.size})
+	}
+	return byteCount, inherited
 }

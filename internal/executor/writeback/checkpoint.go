@@ -52,6 +52,7 @@ func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture,
 		return nil, err
 	}
 	description.HasReadFailed = options.HasReadFailed
+	description.ExemptFiles = capture.CountExemptFiles(l.base.Tree(), l.record.GetExemptFiles())
 	encoded, err := proto.Marshal(description)
 	if err != nil {
 		return nil, apierror.New(apierror.LimitExceeded, "encode the checkpoint of %q: %w", l.record.GetDirectory(), err)
