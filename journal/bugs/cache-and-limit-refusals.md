@@ -1,4 +1,4 @@
-# A valid mount or rebase is refused
+# Mounts and rebases fail with `no_space` in a cache that has room
 
 - **Status:** open.
 - **Found by:** an independent tester (a model).
