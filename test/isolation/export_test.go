@@ -78,7 +78,7 @@ func TestImport(t *testing.T) {
 				git init -q sources/same; git -C sources/same add file; touch sources/same/.git/index.lock
 				snapws import sources --prefix $WS-
 				snapws mount $WS-used mount; touch mount/later; snapws commit mount; touch -d 2020-01-01 sources/same/file sources/notes`)
-			require.Regexp(t, `identical +\S+-changed\s+ignored +\S+-notes\s+identical +\S+-same\s+identical +\S+-used`,
+			require.Regexp(t, `identical +\S+-changed\s+ignored +\S+-notes\s+identical +\S+-same\s+skipped +.git/index.lock .*\s+identical +\S+-used`,
 				f.runScript(`snapws import sources --prefix $WS-`))
 			output := f.runScript(`echo 2 >sources/changed/file; mkdir sources/new sources/unrelated; touch sources/unrelated/file; snapws create $WS-unrelated
 				snapws import sources --prefix $WS- --json || echo "exit $?"`)
