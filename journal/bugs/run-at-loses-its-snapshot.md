@@ -12,3 +12,6 @@ because files that the command creates there would vanish. The command can still
 **Cost.** None. The first fix compared inode numbers by path, which also failed a run whose directory another mount merely covered.
 
 **Test.** `test/script/testdata/shared/run-at.txtar`.
+
+**A regression, fixed.** Letting a host mount cover the path dropped its second lookup. An independent tester (a model) then replaced a symbolic link in the path, or mounted over a parent, and the run exited 0 with nothing saved.
+The path must now also resolve as before, in the same parent directory. `run-at.txtar` tests the link.

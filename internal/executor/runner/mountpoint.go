@@ -3,6 +3,7 @@ package runner
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,8 @@ type hostMountPoint struct {
 	// directory is nil if the mount point exists only in the namespace. resolvedPath is the kernel's name for it at the start.
 	directory    *os.File
 	resolvedPath string
+	// parent is the directory that had it at the start.
+	parent os.FileInfo
 }
 
 // openHostMountPoint creates the directory at path if the user may. The caller calls close.
@@ -25,6 +28,7 @@ func openHostMountPoint(path string) hostMountPoint {
 	directory, _ := os.OpenFile(path, unix.O_PATH|unix.O_DIRECTORY, 0) // Likewise.
 	m := hostMountPoint{path: path, directory: directory}
 	m.resolvedPath = m.readResolvedPath()
+	m.parent = m.findParent()
 	return m
 }
 
@@ -34,9 +38,18 @@ func (m hostMountPoint) readResolvedPath() string {
 	return path
 }
 
+// findParent returns the directory in which path now resolves to resolvedPath, or nil.
+func (m hostMountPoint) findParent() os.FileInfo {
+	if resolved, err := filepath.EvalSymlinks(m.path); err != nil || resolved != m.resolvedPath {
+		return nil
+	}
+	parent, _ := os.Stat(filepath.Dir(m.resolvedPath)) // It is nil after an error.
+	return parent
+}
+
 // checkInPlace returns an error unless the directory still has its path.
 func (m hostMountPoint) checkInPlace() error {
-	if m.readResolvedPath() == m.resolvedPath {
+	if m.readResolvedPath() == m.resolvedPath && (m.parent == nil || os.SameFile(m.parent, m.findParent())) {
 		return nil
 	}
 	return apierror.New(apierror.CommandFailed,
