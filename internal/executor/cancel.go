@@ -50,6 +50,18 @@ func (s *service) CancelMount(ctx context.Context, request *pb.CancelMountReques
 	return &pb.UnmountResponse{}, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
 }
 
+// detachFromCaller returns a context that ends at the call's deadline, when the executor stops, or cancelTimeout after the caller has left.
+func (s *service) detachFromCaller(ctx context.Context) (context.Context, context.CancelFunc) {
+	detached, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	cancelDeadline := func() {}
+	if deadline, ok := ctx.Deadline(); ok {
+		detached, cancelDeadline = context.WithDeadline(detached, deadline)
+	}
+	stopTimer := context.AfterFunc(ctx, func() { time.AfterFunc(cancelTimeout, cancel) })
+	stopShutdown := context.AfterFunc(s.lifetime, cancel)
+	return detached, func() { stopTimer(); stopShutdown(); cancelDeadline(); cancel() }
+}
+
 // checkNotCanceled is called once the mount of record is in the table.
 func (s *service) checkNotCanceled(record *pb.LocalMount) error {
 	if s.mounts.canceledCalls.Contains(record.GetCallId()) {

@@ -285,6 +285,11 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
 		return nil, err
 	}
+	if !request.GetDiscard() { // It can lose nothing, and a canceled run waits for it only briefly.
+		var cancel context.CancelFunc
+		ctx, cancel = s.detachFromCaller(ctx)
+		defer cancel()
+	}
 	m, err := s.acquireMount(ctx, request.GetDirectory())
 	if err != nil {
 		return nil, err
