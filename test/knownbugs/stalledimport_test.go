@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/platform/pidfile"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -55,6 +56,13 @@ func TestCancelledImportsOfAStalledSourceBlockNothing(t *testing.T) {
 	defer cancel()
 	_, err := f.client.Commit(commitContext, directory, client.CommitOptions{})
 	require.NoError(t, err)
+
+	// The kernel gives SIGTERM to the main thread, which could not handle it while it waits for FUSE.
+	pid, err := pidfile.GetHolder(f.executor.PIDFile)
+	require.NoError(t, err)
+	waitChannel, err := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", pid))
+	require.NoError(t, err)
+	require.NotContains(t, string(waitChannel), "request_wait_answer")
 
 	// The kernel keeps the threads of a process until FUSE has answered them.
 	var stopping sync.WaitGroup
