@@ -220,6 +220,8 @@ type CommitOptions struct {
 
 	// provisional keeps a refusal from becoming the result of RequestID, because a rerun follows.
 	provisional bool
+	// refusesReplayedChanges says that RequestID does not permit saving the changes that a replayed commit left unsaved.
+	refusesReplayedChanges bool
 }
 
 // CommitResult is the result of Commit.
@@ -252,7 +254,8 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		Directory: path, Message: options.Message, Author: options.Author, Merge: merge,
 		RequireUnchanged: encodePaths(options.RequireUnchanged), RequireHead: options.RequireHead,
 		AllowOpenFiles: options.AllowOpenFiles, ToFork: options.ToFork, RequestKey: options.RequestID, Provisional: options.provisional,
-		AcknowledgementId: rand.Text(), Paths: encodePaths(options.Paths),
+		RefusesReplayedChanges: options.refusesReplayedChanges,
+		AcknowledgementId:      rand.Text(), Paths: encodePaths(options.Paths),
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id

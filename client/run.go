@@ -200,6 +200,7 @@ func (r *run) lookUpResult(ctx context.Context) error {
 func (r *run) execute(ctx context.Context, contendedPaths []string, work func(context.Context, Mount) error) (string, error) {
 	commitOptions := r.options.Commit
 	commitOptions.provisional = r.result.Executions < r.options.Retries
+	commitOptions.refusesReplayedChanges = commitOptions.RequestID != ""
 	if len(contendedPaths) > 0 {
 		start := time.Now()
 		// The wait lasts as long as the earlier reruns, so the timeout of a call does not bound it.

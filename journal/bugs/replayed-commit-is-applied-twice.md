@@ -13,4 +13,10 @@
 **Test.** `TestPlainCommitAfterALostReply`, case "replayed".
 
 **Faults of the first fix**, found by another tester (a model) and fixed: the refusal covered the whole mount, also after a rebase had dropped the duplicate, and it missed
-a key that a commit without changes had taken (`TestReplayCoversOnlyItsOwnChanges`). A run without a key still fails if its rerun replays a keyed commit of its own command.
+a key that a commit without changes had taken (`TestReplayCoversOnlyItsOwnChanges`). A run still fails if its rerun replays a keyed commit of its own command, and leaves that commit's changes in place.
+
+**Faults of the second fix**, found by a further tester (a model) and fixed (`test/writeback/replayedstep_test.go`):
+
+- Any key permitted saving the covered changes, also that of a run, or one inherited from a commit of other paths. Those commits now have `refuses_replayed_changes`.
+- A resumed mount that repeated its last key covered nothing. It now covers the changes of that repeat, so new work in them is refused too.
+- A keyed run repeated its commit past an interrupted one of its command, without that one's preconditions or used key. It now exits 75, and keeps its mount.

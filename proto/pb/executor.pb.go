@@ -1007,6 +1007,8 @@ type CommitRequest struct {
 	Author string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
 	// The caller will rerun after a conflict, so a refusal is not recorded under request_key.
 	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// request_key was not chosen for the changes that a replayed commit left unsaved, so it does not permit saving them.
+	RefusesReplayedChanges bool `protobuf:"varint,12,opt,name=refuses_replayed_changes,json=refusesReplayedChanges,proto3" json:"refuses_replayed_changes,omitempty"`
 	// Random. A caller that sets it calls AcknowledgeCommit. Without it, an answer counts as received once it is sent.
 	AcknowledgementId string `protobuf:"bytes,21,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
 	// If set, only the changes at or below these paths are saved, with the directories and atomic groups that they need.
@@ -1118,6 +1120,13 @@ func (x *CommitRequest) GetAuthor() string {
 func (x *CommitRequest) GetProvisional() bool {
 	if x != nil {
 		return x.Provisional
+	}
+	return false
+}
+
+func (x *CommitRequest) GetRefusesReplayedChanges() bool {
+	if x != nil {
+		return x.RefusesReplayedChanges
 	}
 	return false
 }
@@ -3450,7 +3459,7 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xcd\x03\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x87\x04\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3464,7 +3473,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x0ereservation_id\x18\t \x01(\fR\rreservationId\x12\x16\n" +
 	"\x06author\x18\n" +
 	" \x01(\tR\x06author\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\x12-\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\x128\n" +
+	"\x18refuses_replayed_changes\x18\f \x01(\bR\x16refusesReplayedChanges\x12-\n" +
 	"\x12acknowledgement_id\x18\x15 \x01(\tR\x11acknowledgementId\x12\x14\n" +
 	"\x05paths\x18\x1e \x03(\fR\x05paths\"\x85\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +

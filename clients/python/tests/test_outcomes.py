@@ -149,3 +149,13 @@ def test_resumed_run_does_not_take_an_earlier_answer_for_its_own(client, workspa
         mount.commit(to_fork=f"{workspace}-fork")
     result = client.run(workspace, write_output, mount={"checkpoint": mount.checkpoint().checkpoint}, commit=commit)
     assert (result.generation, result.kept_path) == (2, None)
+
+
+def test_keyed_run_does_not_save_a_replayed_step(client, workspace):
+    def commit_step(mount):
+        (mount.path / "output").write_text(mount.mount_id)
+        client.commit(mount.path, request_id="step")
+
+    client.run(workspace, commit_step)
+    with pytest.raises(snapws.AlreadyExistsError):
+        client.run(workspace, commit_step, commit={"request_id": "job"}, discard_on_failure=True)

@@ -50,11 +50,12 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 	}
 	earlier, lacksOptions := l.state.GetUnreported(), false
 	if open != nil {
-		if err := l.checkOpenRequest(open, request); err != nil {
+		if err := l.checkOpenRequest(ctx, open, request); err != nil {
 			return Answer{nil, addEarlierOutcome(err, earlier), true}
 		}
 		merged := inheritOptions(request, open.GetRequest())
-		request, lacksOptions = merged, !hasConditionsOf(request, merged)
+		request, lacksOptions = merged, !hasConditionsOf(request, merged) ||
+			l.state.GetSuperseding() != nil && merged.GetRefusesReplayedChanges() != request.GetRefusesReplayedChanges()
 	}
 	if err := l.openRequest(request); err != nil {
 		if open != nil || earlier != nil {
@@ -141,10 +142,10 @@ func (l *CommitState) findOwnResponse(ctx context.Context, request *pb.CommitReq
 }
 
 // checkOpenRequest returns the answer to request if it must not execute the open one.
-func (l *CommitState) checkOpenRequest(open *pb.OpenRequest, request *pb.CommitRequest) error {
+func (l *CommitState) checkOpenRequest(ctx context.Context, open *pb.OpenRequest, request *pb.CommitRequest) error {
 	first, refusal := open.GetRequest(), apierror.FromProto(open.GetConflict())
 	if isAnotherRequest(request, first) {
-		return newEarlierRequestError(fmt.Sprintf("which was not applied (%s)", describeRequest(first)))
+		return l.refuseAnotherRequest(ctx, first)
 	}
 	if shown := uint64(l.GetShownGeneration()); shown != open.GetShownGeneration() && hasPreconditions(first) {
 		err := apierror.New(apierror.Conflict, "the earlier commit (%s) was not applied: its preconditions refer to generation %d, "+
@@ -157,6 +158,24 @@ func (l *CommitState) checkOpenRequest(open *pb.OpenRequest, request *pb.CommitR
 		return nil
 	}
 	return l.explainRefusal(refusal)
+}
+
+// refuseAnotherRequest answers a commit that contradicts the open request first. A run repeats its commit after ConcernsEarlierRequest,
+// which saves the changes of first too. So the error lacks that field if a precondition or a used request key could have stopped first.
+func (l *CommitState) refuseAnotherRequest(ctx context.Context, first *pb.CommitRequest) error {
+	condition := ""
+	if hasPreconditions(first) {
+		condition = "has preconditions"
+	} else if key := first.GetRequestKey(); key != "" && first.GetToFork() == "" {
+		if result, err := l.lookUpRequest(ctx, newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)); result != nil || err != nil {
+			condition = "has a request ID that another mount may have used"
+		}
+	}
+	if condition == "" {
+		return newEarlierRequestError(fmt.Sprintf("which was not applied (%s)", describeRequest(first)))
+	}
+	return apierror.New(apierror.Unavailable, "this commit is another request than the mount's last one, which was not applied (%s) and %s; "+
+		"repeat that one first, or the next commit saves its changes unconditionally", describeRequest(first), condition)
 }
 
 // newEarlierRequestError reports the mount's last request to a commit that is another one.
@@ -188,14 +207,17 @@ func hasConditionsOf(request, merged *pb.CommitRequest) bool {
 
 // inheritOptions returns request with the preconditions of first, and with the other options of first that it does not set.
 // It keeps its own paths, because its success says that those are saved. So it inherits no permission that would cover
-// more than first did: neither the merge mode of other paths, nor the open files of an earlier moment.
+// more than first did: neither the merge mode or the replayed changes of other paths, nor the open files of an earlier moment.
 func inheritOptions(request, first *pb.CommitRequest) *pb.CommitRequest {
 	merged := proto.CloneOf(request)
 	merged.RequestKey, merged.ToFork = cmp.Or(request.GetRequestKey(), first.GetRequestKey()), first.GetToFork()
 	merged.Message, merged.Author = cmp.Or(request.GetMessage(), first.GetMessage()), cmp.Or(request.GetAuthor(), first.GetAuthor())
 	if slices.EqualFunc(request.GetPaths(), first.GetPaths(), slices.Equal) {
 		merged.Merge = cmp.Or(request.GetMerge(), first.GetMerge())
+	} else if request.GetRequestKey() == "" && first.GetRequestKey() != "" {
+		merged.RefusesReplayedChanges = true
 	}
+	merged.RefusesReplayedChanges = merged.RefusesReplayedChanges || first.GetRefusesReplayedChanges()
 	merged.RequireHead = request.GetRequireHead() || first.GetRequireHead()
 	merged.RequireUnchanged = slices.Concat(request.GetRequireUnchanged(), first.GetRequireUnchanged())
 	slices.SortFunc(merged.RequireUnchanged, slices.Compare)

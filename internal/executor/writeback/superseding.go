@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"context"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -14,8 +15,7 @@ import (
 // addSuperseding returns the superseding outcome after the pending commit got the replayed response.
 func (l *CommitState) addSuperseding(response *pb.CommitResponse) *pb.CommitOutcome {
 	pending, previous := l.state.GetPending(), l.state.GetSuperseding()
-	// A mount that resumes a checkpoint has the original's last commit, and not its table of responses.
-	if pending.GetIsTimeOnly() || response.GetChanged() && response.GetGeneration() == l.state.GetLastGeneration() {
+	if pending.GetIsTimeOnly() {
 		return previous
 	}
 	outcome := &pb.CommitOutcome{RequestKey: pending.GetCommand().GetRequestKey(), Response: &pb.CommitResponse{Generation: response.GetGeneration()}}
@@ -51,13 +51,13 @@ func narrowSuperseding(outcome *pb.CommitOutcome, remaining []manifest.Entry) *p
 	return &pb.CommitOutcome{RequestKey: outcome.GetRequestKey(), Response: response}
 }
 
-// checkNotSuperseded refuses a commit without a request key, if it has a change that another mount's commit covers.
-func (c *commit) checkNotSuperseded() error {
-	outcome := c.state.GetSuperseding()
-	if outcome == nil || c.request.GetRequestKey() != "" || len(c.changes) == 0 {
+// checkNotSuperseded refuses a commit that has a change which another mount's commit covers, unless its request key permits that.
+func (c *commit) checkNotSuperseded(ctx context.Context) error {
+	outcome, key := c.state.GetSuperseding(), c.request.GetRequestKey()
+	if outcome == nil || key != "" && !c.request.GetRefusesReplayedChanges() || len(c.changes) == 0 {
 		return nil
 	}
-	path, covered := c.changes[0].GetPath(), outcome.GetResponse().GetSkipped()
+	path, covered := "", outcome.GetResponse().GetSkipped()
 	if len(covered) > 0 {
 		index := slices.IndexFunc(covered, func(path *pb.SkippedPath) bool {
 			_, isChanged := c.changes.find(string(path.GetPath()))
@@ -68,7 +68,20 @@ func (c *commit) checkNotSuperseded() error {
 		}
 		path = string(covered[index].GetPath())
 	}
+	if key != "" {
+		// Storage replays the result of a used key, so this commit saves nothing.
+		if result, err := c.lookUpRequest(ctx, newCommitLookup(c.workspaceID.Bytes(), key, c.requestDescription)); result != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if len(covered) == 0 {
+		return apierror.New(apierror.AlreadyExists, "over %d changes in %q were sent with request ID %q, which another mount had used (generation %d), "+
+			"so any change may repeat that work. Save the changes anyway with `snapws commit` and a new --request-id",
+			pendingPageLength, c.record.GetDirectory(), outcome.GetRequestKey(), outcome.GetResponse().GetGeneration())
+	}
 	return apierror.New(apierror.AlreadyExists, "the change of %q in %q was sent with request ID %q, which another mount had used (generation %d), "+
-		"so it may repeat that work. Undo it, commit other paths with --path, or save it anyway with a new --request-id",
+		"so it may repeat that work. Undo it, commit other paths with --path, or save it anyway with `snapws commit` and a new --request-id",
 		path, c.record.GetDirectory(), outcome.GetRequestKey(), outcome.GetResponse().GetGeneration())
 }

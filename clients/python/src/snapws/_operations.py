@@ -333,13 +333,15 @@ def commit(
     request_id: str = "",
     reservation: Reservation | None = None,
     provisional: bool = False,
+    refuses_replayed_changes: bool = False,
 ) -> Operation[results.CommitResult]:
     """Save the mount's changes as a new generation. After any error the mount keeps them.
 
     After OutcomeUnknownError, repeat the call with the same arguments.
     paths limits the commit to the changes at or below them, with the directories and atomic groups that they need.
     reservation is the one that the commit uses. provisional keeps a refusal from becoming
-    the result of request_id, for a caller that will run again.
+    the result of request_id, for a caller that will run again. With refuses_replayed_changes,
+    request_id does not permit saving the changes that a replayed commit left unsaved.
     """
     request = {
         "directory": _encode_directory(directory),
@@ -352,6 +354,7 @@ def commit(
         "toFork": to_fork,
         "reservationId": reservation.reservation_id if reservation else "",
         "provisional": provisional,
+        "refusesReplayedChanges": refuses_replayed_changes,
         "requestKey": request_id,
         "acknowledgementId": os.urandom(16).hex(),
     }

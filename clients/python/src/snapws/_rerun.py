@@ -245,7 +245,13 @@ class _Run:
 
         def send_commit() -> Operation[CommitResult]:
             return _restart_timeout(
-                operations.commit(mount.path, reservation=reservation, provisional=not is_last, **options)
+                operations.commit(
+                    mount.path,
+                    reservation=reservation,
+                    provisional=not is_last,
+                    refuses_replayed_changes=bool(options.get("request_id")),
+                    **options,
+                )
             )
 
         # The first call can get the answer to an earlier request, which a checkpoint or the work itself has left.
