@@ -168,10 +168,22 @@ func (r *liveRebase) attempt(ctx context.Context, capturesFrozen bool) ([]*pb.Sk
 		return nil, err
 	}
 	defer plan.Close()
-	if !plan.HasSteps() {
-		return plan.Skipped, m.commitState.FinishLiveRebase(&pb.UpdateJournal{Base: r.newRebasedBase(), SavedPaths: plan.ListSavedPaths(nil)})
+	if err := r.applyPlan(ctx, plan, capture, capturedNanos); err != nil {
+		return nil, err
 	}
-	return plan.Skipped, r.update(ctx, plan, snapshot.Update{
+	// The rebase is complete, so a failure must not be reported as one that left the mount as it was.
+	if err := m.commitState.NarrowSuperseding(plan); err != nil {
+		slog.Warn("a replayed commit still covers the changes that a live rebase dropped", "directory", m.directory, "error", err)
+	}
+	return plan.Skipped, nil
+}
+
+func (r *liveRebase) applyPlan(ctx context.Context, plan *writeback.LivePlan, capture *snapshot.Capture, capturedNanos int64) error {
+	m := r.mount
+	if !plan.HasSteps() {
+		return m.commitState.FinishLiveRebase(&pb.UpdateJournal{Base: r.newRebasedBase(), SavedPaths: plan.ListSavedPaths(nil)})
+	}
+	return r.update(ctx, plan, snapshot.Update{
 		Capture: capture, CapturedNanos: capturedNanos, From: plan.From, To: plan.To, Selection: plan, Base: r.view, ReadChunk: plan.ReadTargetChunk,
 		UID: m.record.GetOwner().GetUid(), GID: m.record.GetOwner().GetGid(), ExemptBytes: m.commitState.GetRebased().GetExemptBytes(),
 		NewJournal: func(directoryIDs map[string]snapshot.DirectoryID) *pb.UpdateJournal {

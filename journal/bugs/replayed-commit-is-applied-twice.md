@@ -20,3 +20,4 @@ a key that a commit without changes had taken (`TestReplayCoversOnlyItsOwnChange
 - Any key permitted saving the covered changes, also that of a run, or one inherited from a commit of other paths. Those commits now have `refuses_replayed_changes`.
 - A resumed mount that repeated its last key covered nothing. It now covers the changes of that repeat, so new work in them is refused too.
 - A keyed run repeated its commit past an interrupted one of its command, without that one's preconditions or used key. It now exits 75, and keeps its mount.
+- New edits of a covered path were refused after a live rebase had dropped its change, or a commit with `--path` and a new key had saved it. Both now end the refusal.

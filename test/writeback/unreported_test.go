@@ -390,6 +390,12 @@ func TestReplayCoversOnlyItsOwnChanges(t *testing.T) {
 	r.execute("echo 2 > other").rebase(client.RebaseOptions{Theirs: []string{"progress"}})
 	require.True(t, r.execute("echo later >> progress").commit(plain).Changed)
 
+	// A commit that saves the covered paths with a new key ends the refusal.
+	r = w.mount(0, "echo again >> progress")
+	require.True(t, r.commit(step).Replayed)
+	r.commit(client.CommitOptions{RequestID: "anyway", Paths: step.Paths})
+	require.True(t, r.execute("echo last >> progress").commit(plain).Changed)
+
 	// A commit without changes takes the key of a job that its supervisor gives up.
 	abandoned := client.CommitOptions{RequestID: "abandoned"}
 	r = w.mount(0, "echo 1 > output")

@@ -184,6 +184,8 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 		outcome.Response, update.Response = response, response
 		if len(l.state.GetOpenRequest().GetRequest().GetPaths()) == 0 {
 			update.State.Superseding = nil
+		} else {
+			update.State.Superseding = removeSavedPaths(update.State.GetSuperseding(), pending.GetSavedPaths())
 		}
 	}
 	if outcome.Response != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -36,14 +37,43 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) *pb.CommitOutc
 func narrowSuperseding(outcome *pb.CommitOutcome, remaining []manifest.Entry) *pb.CommitOutcome {
 	if outcome == nil || len(remaining) == 0 {
 		return nil
-	} else if len(outcome.GetResponse().GetSkipped()) == 0 {
-		return outcome
 	}
 	isChanged := map[string]bool{}
 	for _, entry := range remaining {
 		isChanged[entry.Path] = true
 	}
-	covered := slices.DeleteFunc(slices.Clone(outcome.GetResponse().GetSkipped()), func(path *pb.SkippedPath) bool { return !isChanged[string(path.GetPath())] })
+	return removeCoveredPaths(outcome, func(path string) bool { return !isChanged[path] })
+}
+
+// NarrowSuperseding stops covering the changes that a finished live rebase has dropped.
+func (l *CommitState) NarrowSuperseding(plan *LivePlan) error {
+	if l.state.GetSuperseding() == nil {
+		return nil
+	}
+	state, head := l.newState(), plan.head.Tree()
+	isTimeOnly := func(entry manifest.Entry) bool { return entry.HasSameContent(head.Get(entry.Path)) }
+	state.Superseding = narrowSuperseding(state.Superseding, slices.DeleteFunc(slices.Clone(plan.Changes), isTimeOnly))
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// removeSavedPaths returns outcome, which may be nil, without the paths that an accepted commit has saved.
+func removeSavedPaths(outcome *pb.CommitOutcome, savedPaths []*pb.SavedPath) *pb.CommitOutcome {
+	if outcome == nil {
+		return nil
+	}
+	isSaved := map[string]bool{}
+	for _, saved := range savedPaths {
+		isSaved[string(saved.GetEntry().GetPath())] = !saved.GetIsTimeOnly()
+	}
+	return removeCoveredPaths(outcome, func(path string) bool { return isSaved[path] })
+}
+
+// removeCoveredPaths returns nil if no path remains. An outcome that covers every change stays as it is.
+func removeCoveredPaths(outcome *pb.CommitOutcome, isRemoved func(path string) bool) *pb.CommitOutcome {
+	if len(outcome.GetResponse().GetSkipped()) == 0 {
+		return outcome
+	}
+	covered := slices.DeleteFunc(slices.Clone(outcome.GetResponse().GetSkipped()), func(path *pb.SkippedPath) bool { return isRemoved(string(path.GetPath())) })
 	if len(covered) == 0 {
 		return nil
 	}
