@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -32,21 +31,19 @@ func (f *fixture) checkStepIsSavedOnce(runErr error) error {
 	return nil
 }
 
-func TestKeyedRunSavesAReplayedStepAgain(t *testing.T) {
+func TestKeyedRunSavesAReplayedStepOnce(t *testing.T) {
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
 	f.createWorkspace("ws", map[string]string{"ledger": ""})
 	f.appendStep(f.mountWorkspace("ws"))
 	options := client.RunOptions{ScratchDirectory: f.NewDirectory(), Commit: client.CommitOptions{RequestID: "job"}}
-	expectedfailure.Run(t, "replayed-step-is-saved-twice", `^the ledger is "charge\\ncharge\\n"$`, func() error {
-		_, err := f.client.Run(t.Context(), "ws", options, func(_ context.Context, mount client.Mount) error {
-			f.appendStep(mount.Path)
-			return nil
-		})
-		return f.checkStepIsSavedOnce(err)
+	_, err := f.client.Run(t.Context(), "ws", options, func(_ context.Context, mount client.Mount) error {
+		f.appendStep(mount.Path)
+		return nil
 	})
+	require.NoError(t, f.checkStepIsSavedOnce(err))
 }
 
-func TestResumedRunSavesItsLastStepAgain(t *testing.T) {
+func TestResumedRunSavesItsLastStepOnce(t *testing.T) {
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
 	f.createWorkspace("ws", map[string]string{"ledger": ""})
 	directory := f.mountWorkspace("ws")
@@ -54,11 +51,9 @@ func TestResumedRunSavesItsLastStepAgain(t *testing.T) {
 	checkpoint, err := f.client.Checkpoint(t.Context(), directory, client.CheckpointOptions{})
 	require.NoError(t, err)
 	options := client.RunOptions{ScratchDirectory: f.NewDirectory(), Mount: client.MountOptions{Checkpoint: checkpoint.ID}}
-	expectedfailure.Run(t, "replayed-step-is-saved-twice", `^the ledger is "charge\\ncharge\\n"$`, func() error {
-		_, err := f.client.Run(t.Context(), "ws", options, func(_ context.Context, mount client.Mount) error {
-			f.appendStep(mount.Path)
-			return nil
-		})
-		return f.checkStepIsSavedOnce(err)
+	_, err = f.client.Run(t.Context(), "ws", options, func(_ context.Context, mount client.Mount) error {
+		f.appendStep(mount.Path)
+		return nil
 	})
+	require.NoError(t, f.checkStepIsSavedOnce(err))
 }
