@@ -1,10 +1,8 @@
 # A step that was replayed is saved twice
 
-- **Status:** open.
+- **Status:** open for a command's own later commit. Fixed for a run's commit, a resumed mount and an inherited key ([the fix](replayed-commit-is-applied-twice.md)).
 - **Found by:** an independent tester (a model).
-- **Trigger:** (a) `run --request-id job -- sh -c 'echo charge >> ledger; snapws commit . --path ledger --request-id step-1'` after `step-1` was applied, as in a rerun. It exits 0, and `ledger` has both lines (C13).
-  (b) The same without the run's key, from a checkpoint that was made right after the step. A fix for false refusals caused this case.
-  (c) After a replay, `commit --path notes --request-id notes-1` exits 76 unapplied, and a plain `commit` saves the replayed change.
-- **Cause:** `checkNotSuperseded` takes any key for consent, also the run's and an inherited one. `addSuperseding` records nothing if the replayed generation is the mount's last.
-- **Suggested fix:** Apply the check to a run's own commit and to an inherited key with other paths, and cover the pending paths that the replayed generation changed.
-- **Test:** `TestKeyedRunSavesAReplayedStepAgain`, `TestResumedRunSavesItsLastStepAgain` in `test/knownbugs`, as an expected failure.
+- **Trigger:** A script repeats `echo charge >> ledger; snapws commit . --path ledger --request-id step-1`, which is replayed, and does not undo it. Its next commit has an unused key, `step-2`, and includes `ledger`. That exits 0, and `ledger` has both lines (C13).
+- **Cause:** A new key on `commit` is the documented way to save the covered changes anyway, and the next step's key looks the same.
+- **Suggested fix:** Require a flag for that, in place of a new key.
+- **Test:** `TestNextKeyedStepSavesAReplayedStepAgain` in `test/knownbugs`, as an expected failure. `TestReplayedStepIsNotSavedTwice` in `test/writeback` has the fixed cases.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -56,4 +57,16 @@ func TestResumedRunSavesItsLastStepOnce(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, f.checkStepIsSavedOnce(err))
+}
+
+func TestNextKeyedStepSavesAReplayedStepAgain(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.createWorkspace("ws", map[string]string{"ledger": ""})
+	f.appendStep(f.mountWorkspace("ws"))
+	directory := f.mountWorkspace("ws")
+	f.appendStep(directory)
+	expectedfailure.Run(t, "replayed-step-is-saved-twice", `^the ledger is "charge\\ncharge\\n"$`, func() error {
+		_, err := f.client.Commit(t.Context(), directory, client.CommitOptions{RequestID: "step-2"})
+		return f.checkStepIsSavedOnce(err)
+	})
 }
