@@ -22,35 +22,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 3. [A step that was replayed is saved twice](bugs/replayed-step-is-saved-twice.md)
 
-- **Trigger:** (a) `run --request-id job -- sh -c 'echo charge >> ledger; snapws commit . --path ledger --request-id step-1'` after `step-1` was applied, as in a rerun. It exits 0, and `ledger` has both lines (C13).
-  (b) The same without the run's key, from a checkpoint that was made right after the step. A fix for false refusals caused this case.
-  (c) After a replay, `commit --path notes --request-id notes-1` exits 76 unapplied, and a plain `commit` saves the replayed change.
-- **Cause:** `checkNotSuperseded` takes any key for consent, also the run's and an inherited one. `addSuperseding` records nothing if the replayed generation is the mount's last.
-- **Suggested fix:** Apply the check to a run's own commit and to an inherited key with other paths, and cover the pending paths that the replayed generation changed.
-- **Test:** `TestKeyedRunSavesAReplayedStepAgain`, `TestResumedRunSavesItsLastStepAgain` in `test/knownbugs`, as an expected failure.
+- **Trigger:** A second execution of `echo charge >> ledger; snapws commit . --path ledger --request-id step-1` is replayed. Its next commit, with `--request-id step-2`, exits 0, and `ledger` has both lines (C13).
+  By the code, so does the printed repeat of a run's commit after exit 76, if the executor never stored it.
+- **Cause:** A new key is the documented way to save the replayed changes anyway, and the next step's key looks the same.
+- **Suggested fix:** Require a flag for that, in place of a new key.
+- **Test:** `TestNextKeyedStepSavesAReplayedStepAgain` in `test/knownbugs`, as an expected failure.
 
-### 4. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
-
-- **Trigger:** During `run --at /srv/current/workspace`, remove that directory and create it again: the command reaches the host's, and the run exits 1. Replace the link `/srv/current`, or mount over a parent: the run exits 0, and what it wrote since is on the host (A15, C1).
-- **Cause:** The kernel detaches a bind mount whose mount point is removed in another namespace. `checkInPlace` does not resolve the path again, since a fix for a false refusal.
-- **Suggested fix:** Always put the mount point on a private tmpfs. Until then, require that the path resolves as it did at the start, below the same parent.
-- **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
-
-### 5. [A run saves its command's interrupted commit without that commit's preconditions](bugs/keyed-run-drops-an-inner-precondition.md)
-
-- **Trigger:** In a storage outage, the command of `run --request-id job` calls `timeout 1 snapws commit . --require-unchanged input --request-id step-1`, and exits 0 later. Another commit has changed `input`. The run exits 0, and saves the stale output (X8).
-- **Cause:** `commitOwnWork` acknowledges the refusal that guards the open request, and repeats at once. The fix that added this repeat caused the bug.
-- **Suggested fix:** Repeat only if the open request has no preconditions, or carry them into the repeat.
-- **Test:** None. The interruption must fall between the request's storing and its arrival at storage.
-
-### 6. [A commit is saved without its preconditions and request ID](bugs/plain-commit-after-an-unstored-request.md)
+### 4. [A commit is saved without its preconditions and request ID](bugs/plain-commit-after-an-unstored-request.md)
 
 - **Trigger:** Pause the executor, let `commit --require-unchanged input` exit 76, and kill and restart the executor. A plain `commit` exits 0 although `input` changed (C3, X8).
 - **Cause:** The executor has no record of the first request, so the second is a new one.
 - **Suggested fix:** Let the client record the request before it sends it, or let a mount carry its preconditions.
 - **Test:** `TestPlainCommitAfterAnUnstoredRequestDropsItsPrecondition` in `test/knownbugs`, as an expected failure.
 
-### 7. [Some bugs of the last release last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
+### 5. [Some bugs of the last release last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. Two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
   A rebase unpins its mount's commits, a raised retention misses a generation, `base_expired` uses up a request ID, and `declare-lost` refuses no earlier mount.
@@ -60,106 +45,113 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** None in the state machine. The leader could refuse the affected commits until version 2 is active.
 - **Test:** `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs`, as an expected failure.
 
-### 8. [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
+### 6. [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
 
 - **Trigger:** Overwrite a segment under a complete overlay mount, and read the file (P2). `mounts` reports that and `commit` refuses, unless the damage changed no timestamp, or was repaired with its modification time.
 - **Cause:** The kernel reads segments directly, and verifies nothing.
 - **Suggested fix:** fs-verity on complete segments, where the file system has it.
 - **Test:** `TestRunningMountReadsADamagedSegment` in `test/knownbugs`, as an expected failure.
 
-### 9. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
+### 7. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
 - **Trigger:** A file was written after the mount's last commit and not synced, and is left empty (if new) or as a prefix. Or its writeback failed while the executor was dead.
 - **Cause:** An empty new file, or a prefix that is no shorter than the saved file, looks like the run's edit. The kernel reports a writeback error only until some program has seen it.
 - **Suggested fix:** Refuse every uncommitted change after an unclean shutdown, until the caller confirms it.
 - **Test:** None. What a power loss leaves depends on the timing of writeback.
 
-### 10. [A stale build output looks current](bugs/stale-outputs-look-current.md)
+### 8. [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
 - **Trigger:** A script's output is committed beside another run's change of its input, or `commit --path` saves an output without its source.
 - **Cause:** An undeclared output looks exactly like a source, and `commit --path` does not compare an output with the unsaved changes of its prerequisites.
 - **Suggested fix:** Three general rules were tried and fail (`journal/modification-times.md`). For `commit --path`, save a build target with an old time if a prerequisite stays unsaved.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent`, `TestOutputCommittedWithoutItsSourceLooksCurrent` in `test/knownbugs`, as an expected failure.
 
-### 11. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
+### 9. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** The last release made the fork from a workspace of small files, and the fork's generation 1 was collected.
 - **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin, so nothing links the two (Q5).
 - **Suggested fix:** Compare chunk hashes with each fork of version 1 whose origin is unknown.
 - **Test:** None. It needs the release's binary; `test/upgrade` could host one.
 
-### 12. [A purge overlooks files that an unmount kept](bugs/unmount-keeps-foreign-files.md)
+### 10. [A purge overlooks files that an unmount kept](bugs/unmount-keeps-foreign-files.md)
 
 - **Trigger:** A copy mount has old or unreadable entries of another user than its owner. `unmount` keeps them, and only logs that.
 - **Cause:** The executor deletes only what the owner may, and then drops the mount's record (Q4, Q5).
 - **Suggested fix:** Return the kept path, and list it in `remaining` until it is gone.
 - **Test:** None. The tester's own case is fixed, and this remainder is known from the code.
 
-### 13. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
+### 11. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
 - **Cause:** A read of the log does not use up the key (C21).
 - **Suggested fix:** A lookup by key that records a refusal.
 - **Test:** None. It needs a proxy that holds one request.
 
-### 14. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
+### 12. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
 - **Trigger:** A run on one executor makes `output` a link to a private directory. `create NEW --from MOUNT/output` through a second executor of that machine saves that directory (T4).
 - **Cause:** An executor recognizes only its own mounts.
 - **Suggested fix:** Mark each mount's root, so that any executor recognizes it.
 - **Test:** `TestImportFollowsALinkInAnotherExecutorsMount` in `test/knownbugs`, as an expected failure.
 
-### 15. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
+### 13. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
 - **Trigger:** Both have one user, and the first opens the new path before it is hidden. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
 - **Cause:** A helper inside the run covers each later path, and the run can be faster or stop it (Z3).
 - **Suggested fix:** Create all mounts and sockets below one directory that is hidden from the start.
 - **Test:** None. The symptom is a race.
 
-### 16. [After a reboot, an overlay mount is an empty directory](bugs/unrecovered-mount-is-empty.md)
+### 14. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
+
+- **Trigger:** During `run --at PATH`, remove `PATH` on the host and create it again, replace a link in it, or mount over a parent. The command reads and writes the host's directory, and the run exits 1 (A15).
+- **Cause:** The snapshot is bound over the host's directory entry, and the kernel detaches it when that is removed.
+- **Suggested fix:** Always put the mount point on a private tmpfs.
+- **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
+
+### 15. [After a reboot, an overlay mount is an empty directory](bugs/unrecovered-mount-is-empty.md)
 
 - **Trigger:** Its executor has not started yet, or cannot cover the target of a mount that it has not recovered.
 - **Cause:** The mount point is a plain directory (P2). The executor covers it at its start, unless it is itself a mount point or on a full disk.
 - **Suggested fix:** Make the covered directory inaccessible when the mount is made.
 - **Test:** `TestMountIsEmptyBeforeTheExecutorStarts` in `test/knownbugs`, as an expected failure.
 
-### 17. [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
+### 16. [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
 
 - **Trigger:** The executor is not root and the process is another user's, or a reader is in a bind mount that was detached.
 - **Cause:** Neither user is visible to the executor in `/proc` (M22).
 - **Suggested fix:** None is known without privilege. Compare the devices of all processes' descriptors for the second case.
 - **Test:** None. Both cases are known only from the code.
 
-### 18. [`cleanup` unmounts the mount of a live run](bugs/cleanup-unmounts-a-run-without-a-ttl.md)
+### 17. [`cleanup` unmounts the mount of a live run](bugs/cleanup-unmounts-a-run-without-a-ttl.md)
 
 - **Trigger:** A `run --ttl 0` is older than `--older-than`, has no changes, and has no file or working directory in its mount.
 - **Cause:** Without a TTL, nothing tells the executor that the run lives (M30).
 - **Suggested fix:** Let `run` keep a descriptor of the mount's root open until it commits.
 - **Test:** `TestCleanupUnmountsALiveRunWithoutATTL` in `test/knownbugs`, as an expected failure.
 
-### 19. [`verify` passes over damage in a deleted workspace](bugs/verify-skips-deleted-workspaces.md)
+### 18. [`verify` passes over damage in a deleted workspace](bugs/verify-skips-deleted-workspaces.md)
 
 - **Trigger:** `undelete` can still recover the workspace, and only the scrubber reads its packs.
 - **Cause:** `verify` lists only live workspaces (N14).
 - **Suggested fix:** Also check the workspaces that can be recovered.
 - **Test:** `TestVerifySkipsADeletedWorkspace` in `test/knownbugs`, as an expected failure.
 
-### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
+### 19. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.
 - **Suggested fix:** None is known short of copying every file, which the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 21. [A replayed commit makes later, new work fail as `already_exists`](bugs/replay-refuses-new-work.md)
+### 20. [A replayed commit makes later, new work fail as `already_exists`](bugs/replay-refuses-new-work.md)
 
-- **Trigger:** (a) The command of `run --retries 1` commits a step with a key, and the run conflicts once. The rerun's step is replayed, and the run exits 1 and keeps its mount.
-  (b) After a replay, `rebase --live --theirs FILE` and a new edit of `FILE`. (c) After a replay of over 2,048 paths, any `commit --path` (X1, C11).
-- **Cause:** The mount records the replayed paths, to keep them from being saved twice. A live rebase and later commits do not narrow that record, and a large one covers every path.
-- **Suggested fix:** Omit those paths from a run's commit, narrow the record at each rebase and commit, and store large ones in pages.
+- **Trigger:** The command of `run --retries 1` commits a step with a key, and the run conflicts once. The rerun's step is replayed, and the run exits 1 and keeps its mount.
+  A resumed mount that repeats its last key is refused likewise, and after a replay of over 2,048 paths, so is any `commit --path` without a new key (X1, C11).
+- **Cause:** The mount records the replayed paths, to keep them from being saved twice. A large record covers every path.
+- **Suggested fix:** Omit those paths from a run's commit, and store large records in pages.
 - **Test:** `TestRerunThatReplaysAKeyedCommitFails` in `test/knownbugs`, as an expected failure.
 
-### 22. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
+### 21. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** Empty a file, sync, reboot, and `commit`. A copy on another file system than ext4, XFS or Btrfs, or without sysfs, also takes a new mount namespace for a reboot.
   Or mount, let another program's writeback fail on that file system, and mount again within 10 s (M8, X1).
@@ -167,56 +159,56 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Consume the old error for each new mount. The bug's file says why a record of a clean shutdown was rejected.
 - **Test:** None. The second case needs a failing device within a time window, and the first is the check's intended behavior.
 
-### 23. [A resumed checkpoint conflicts where its original merges](bugs/resumed-mount-cannot-merge.md)
+### 22. [A resumed checkpoint conflicts where its original merges](bugs/resumed-mount-cannot-merge.md)
 
 - **Trigger:** `rebase --live`, and append to a file. Another commit appends, and the retention passes. `checkpoint`, and resume on another executor: `commit --merge union` exits 3 (CP4).
 - **Cause:** A live rebase pins nothing, and only the original's cache has the common ancestors.
 - **Suggested fix:** Store them in the checkpoint.
 - **Test:** `TestCheckpointAfterCollectionLacksTheAncestorOfALiveRebase` in `test/knownbugs`, as an expected failure.
 
-### 24. [A mount within its size limit cannot be rebased or resumed](bugs/moved-files-exceed-the-size-limit.md)
+### 23. [A mount within its size limit cannot be rebased or resumed](bugs/moved-files-exceed-the-size-limit.md)
 
 - **Trigger:** It has a large sparse file, or a second hard link to a large file of its base.
 - **Cause:** The new mount gets a dense copy of each changed file, and gives a `no_space` that no retry ends (Q8).
 - **Suggested fix:** Keep holes, and exempt every link.
 - **Test:** `TestRebaseWritesASparseFileDensely` in `test/knownbugs`, as an expected failure.
 
-### 25. [Mounts and rebases fail with `no_space` in a cache that has room](bugs/cache-and-limit-refusals.md)
+### 24. [Mounts and rebases fail with `no_space` in a cache that has room](bugs/cache-and-limit-refusals.md)
 
 - **Trigger:** A mount that is rebased often fills a small cache with dead segments.
 - **Cause:** `Pin.Attach` pins every current segment (K5, K6).
 - **Suggested fix:** Pin only the segments that the tree uses.
 - **Test:** `TestRebasedMountPinsDeadSegments` in `test/knownbugs`, as an expected failure.
 
-### 26. [`gc` exits 75 for minutes](bugs/collection-fills-full-disks.md)
+### 25. [`gc` exits 75 for minutes](bugs/collection-fills-full-disks.md)
 
 - **Trigger:** All storage disks are full, and the machines are heavily loaded. If a majority has used up its reserve too, nothing answers.
 - **Cause:** Concurrent passes use up what re-encoding frees, and a failed re-encoding leaves its shards for ten minutes (R11).
 - **Suggested fix:** Run one pass at a time while a member is full, and delete a failed round's shards.
 - **Test:** None. It showed in about one run of six, and only under load.
 
-### 27. [A command outlasts `--timeout` or SIGTERM](bugs/commands-outlast-their-bounds.md)
+### 26. [A command outlasts `--timeout` or SIGTERM](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** `ls`, or a command with `2>&1`, writes to a stalled pipe. A paused executor adds 5 s to `mount` and 10 s to `run`. Silent storage ends a commit after 26 s, not 20. A stalled import keeps a stopped executor's process.
 - **Cause:** Results and errors are written without a bound; the clean-up after a cancelled mount has its own timeout; retry loops check their limit only between attempts; and the kernel waits for a FUSE source (A6, A7, A20).
 - **Suggested fix:** Bound those writes, keep a part of `--timeout` for the clean-up, and give each call one outage deadline.
 - **Test:** `TestMountOutlastsItsTimeoutWhileTheExecutorIsPaused` in `test/knownbugs`, as an expected failure.
 
-### 28. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
+### 27. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
 - **Cause:** The run's process counts as a user of the mount that its snapshot covers.
 - **Suggested fix:** Compare a process's files by device, not by path.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 29. [A removed storage node's name cannot be used again](bugs/removed-name-stays-revoked.md)
+### 28. [A removed storage node's name cannot be used again](bugs/removed-name-stays-revoked.md)
 
 - **Trigger:** A replacement gets the name of a removed node, as the last release allowed.
 - **Cause:** `cluster remove` revokes the name, so that the removed node loses its access.
 - **Suggested fix:** Revoke the node ID or the certificate, not the name.
 - **Test:** None. The documents and their tests state this behavior.
 
-### 30. [One damaged record stops `backup list` and `backup create`](bugs/backup-record-bit-flip.md)
+### 29. [One damaged record stops `backup list` and `backup create`](bugs/backup-record-bit-flip.md)
 
 - **Trigger:** A bit of `format_version` flips in a record that an earlier release wrote.
 - **Cause:** Such a record has no checksum, so it passes for one of a newer format.

@@ -6,3 +6,4 @@
 - **Fix:** Records have a checksum. One of the first release must have only known keys and well-formed names, and every record's log index must equal that of its pages.
 - **Cost:** A record that was edited or reformatted is refused.
 - **Tests:** `TestEveryFlippedBitOfARecordIsRefused`, `TestDamagedRecordOfTheFirstReleaseDoesNotRestore`.
+- **Open:** A flipped `format_version` in a record without a checksum passes for a newer format, and stops `backup list` and `backup create`.

@@ -8,5 +8,6 @@
   (`TestSignalEndsALazyRunWhileItsExecutorIsPaused`).
   `run` waited for, and killed, a daemon that its caller had started before `exec`. If it has children at its start, it now repeats itself in a child, which is the subreaper (`run-signals.txtar`).
 - **Cost:** One more process for such a run. Not measured.
-- **Open:** With silent storage, a commit that has data to upload ends after 26 s, not 20.
-- **Suggested fix:** Give each call one outage deadline.
+- **Open:** With silent storage, a commit that has data to upload ends after 26 s, not 20. `ls`, and a command with `2>&1`, still block on a stalled pipe.
+  A paused executor adds 5 s to `mount` and 10 s to `run` (`TestMountOutlastsItsTimeoutWhileTheExecutorIsPaused`, an expected failure).
+- **Suggested fix:** Give each call one outage deadline, bound the writes of results and errors, and keep a part of `--timeout` for the clean-up.
