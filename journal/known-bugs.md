@@ -129,21 +129,28 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Let `run` keep a descriptor of the mount's root open until it commits.
 - **Test:** `TestCleanupUnmountsALiveRunWithoutATTL` in `test/knownbugs`, as an expected failure.
 
-### 18. [`verify` passes over damage in a deleted workspace](bugs/verify-skips-deleted-workspaces.md)
+### 18. [A different request with a used request ID is replayed, not refused](bugs/reused-request-id-is-not-refused.md)
+
+- **Trigger:** `create` repeats an ID with another `--from` directory, or `commit` with other preconditions. It exits 0 with the first result and `replayed: true`.
+- **Cause:** The comparison with the first request covers neither the source directory nor the preconditions (V10).
+- **Suggested fix:** Record both with the result, and compare them.
+- **Test:** `TestCreateFromAnotherDirectoryIsReplayed` in `test/knownbugs`, as an expected failure.
+
+### 19. [`verify` passes over damage in a deleted workspace](bugs/verify-skips-deleted-workspaces.md)
 
 - **Trigger:** `undelete` can still recover the workspace, and only the scrubber reads its packs.
 - **Cause:** `verify` lists only live workspaces (N14).
 - **Suggested fix:** Also check the workspaces that can be recovered.
 - **Test:** `TestVerifySkipsADeletedWorkspace` in `test/knownbugs`, as an expected failure.
 
-### 19. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
+### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.
 - **Suggested fix:** None is known short of copying every file, which the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 20. [A replayed commit makes later, new work fail as `already_exists`](bugs/replay-refuses-new-work.md)
+### 21. [A replayed commit makes later, new work fail as `already_exists`](bugs/replay-refuses-new-work.md)
 
 - **Trigger:** The command of `run --retries 1` commits a step with a key, and the run conflicts once. The rerun's step is replayed, and the run exits 1 and keeps its mount.
   A resumed mount that repeats its last key is refused likewise, and after a replay of over 2,048 paths, so is any `commit --path` without a new key (X1, C11).
@@ -151,7 +158,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Omit those paths from a run's commit, and store large records in pages.
 - **Test:** `TestRerunThatReplaysAKeyedCommitFails` in `test/knownbugs`, as an expected failure.
 
-### 21. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
+### 22. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** Empty a file, sync, reboot, and `commit`. A copy on another file system than ext4, XFS or Btrfs, or without sysfs, also takes a new mount namespace for a reboot.
   Or mount, let another program's writeback fail on that file system, and mount again within 10 s (M8, X1).
@@ -159,56 +166,56 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Consume the old error for each new mount. The bug's file says why a record of a clean shutdown was rejected.
 - **Test:** None. The second case needs a failing device within a time window, and the first is the check's intended behavior.
 
-### 22. [A resumed checkpoint conflicts where its original merges](bugs/resumed-mount-cannot-merge.md)
+### 23. [A resumed checkpoint conflicts where its original merges](bugs/resumed-mount-cannot-merge.md)
 
 - **Trigger:** `rebase --live`, and append to a file. Another commit appends, and the retention passes. `checkpoint`, and resume on another executor: `commit --merge union` exits 3 (CP4).
 - **Cause:** A live rebase pins nothing, and only the original's cache has the common ancestors.
 - **Suggested fix:** Store them in the checkpoint.
 - **Test:** `TestCheckpointAfterCollectionLacksTheAncestorOfALiveRebase` in `test/knownbugs`, as an expected failure.
 
-### 23. [A mount within its size limit cannot be rebased or resumed](bugs/moved-files-exceed-the-size-limit.md)
+### 24. [A mount within its size limit cannot be rebased or resumed](bugs/moved-files-exceed-the-size-limit.md)
 
 - **Trigger:** It has a large sparse file, or a second hard link to a large file of its base.
 - **Cause:** The new mount gets a dense copy of each changed file, and gives a `no_space` that no retry ends (Q8).
 - **Suggested fix:** Keep holes, and exempt every link.
 - **Test:** `TestRebaseWritesASparseFileDensely` in `test/knownbugs`, as an expected failure.
 
-### 24. [Mounts and rebases fail with `no_space` in a cache that has room](bugs/cache-and-limit-refusals.md)
+### 25. [Mounts and rebases fail with `no_space` in a cache that has room](bugs/cache-and-limit-refusals.md)
 
 - **Trigger:** A mount that is rebased often fills a small cache with dead segments.
 - **Cause:** `Pin.Attach` pins every current segment (K5, K6).
 - **Suggested fix:** Pin only the segments that the tree uses.
 - **Test:** `TestRebasedMountPinsDeadSegments` in `test/knownbugs`, as an expected failure.
 
-### 25. [`gc` exits 75 for minutes](bugs/collection-fills-full-disks.md)
+### 26. [`gc` exits 75 for minutes](bugs/collection-fills-full-disks.md)
 
 - **Trigger:** All storage disks are full, and the machines are heavily loaded. If a majority has used up its reserve too, nothing answers.
 - **Cause:** Concurrent passes use up what re-encoding frees, and a failed re-encoding leaves its shards for ten minutes (R11).
 - **Suggested fix:** Run one pass at a time while a member is full, and delete a failed round's shards.
 - **Test:** None. It showed in about one run of six, and only under load.
 
-### 26. [A command outlasts `--timeout` or SIGTERM](bugs/commands-outlast-their-bounds.md)
+### 27. [A command outlasts `--timeout` or SIGTERM](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** `ls`, or a command with `2>&1`, writes to a stalled pipe. A paused executor adds 5 s to `mount` and 10 s to `run`. Silent storage ends a commit after 26 s, not 20. A stalled import keeps a stopped executor's process.
 - **Cause:** Results and errors are written without a bound; the clean-up after a cancelled mount has its own timeout; retry loops check their limit only between attempts; and the kernel waits for a FUSE source (A6, A7, A20).
 - **Suggested fix:** Bound those writes, keep a part of `--timeout` for the clean-up, and give each call one outage deadline.
 - **Test:** `TestMountOutlastsItsTimeoutWhileTheExecutorIsPaused` in `test/knownbugs`, as an expected failure.
 
-### 27. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
+### 28. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
 - **Cause:** The run's process counts as a user of the mount that its snapshot covers.
 - **Suggested fix:** Compare a process's files by device, not by path.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 28. [A removed storage node's name cannot be used again](bugs/removed-name-stays-revoked.md)
+### 29. [A removed storage node's name cannot be used again](bugs/removed-name-stays-revoked.md)
 
 - **Trigger:** A replacement gets the name of a removed node, as the last release allowed.
 - **Cause:** `cluster remove` revokes the name, so that the removed node loses its access.
 - **Suggested fix:** Revoke the node ID or the certificate, not the name.
 - **Test:** None. The documents and their tests state this behavior.
 
-### 29. [One damaged record stops `backup list` and `backup create`](bugs/backup-record-bit-flip.md)
+### 30. [One damaged record stops `backup list` and `backup create`](bugs/backup-record-bit-flip.md)
 
 - **Trigger:** A bit of `format_version` flips in a record that an earlier release wrote.
 - **Cause:** Such a record has no checksum, so it passes for one of a newer format.
