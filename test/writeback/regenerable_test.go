@@ -17,6 +17,7 @@ func TestOnlyOutputsAreOmitted(t *testing.T) {
 		"deletion after an omitted replacement": testDeletionAfterOmittedReplacement,
 		"other moves":                           testOtherMovesToRegenerablePaths, "database in an omitted directory": testDatabaseInOmittedDirectory,
 		"deletions of a saved output": testDeletionsOfRequiredOutputs, "similar outputs": testOutputsThatResembleADeletedFile,
+		"copy of a source that is then edited": testOutputThatCopiedAnEditedSource,
 	})
 }
 
@@ -133,4 +134,13 @@ func testOutputsThatResembleADeletedFile(t *testing.T, cluster *testcluster.Clus
 	r := w.mount(0, "rm page.html x.py; run=own; "+build)
 	w.change("run=upstream; " + build)
 	r.commit(plain)
+}
+
+func testOutputThatCopiedAnEditedSource(t *testing.T, cluster *testcluster.Cluster) {
+	for _, earlierBuild := range []string{"", "; echo old > build/source"} {
+		w := newWorkspace(t, cluster, "mkdir build; echo 1 > source"+earlierBuild).setRules(regenerableBuild)
+		r := w.mount(0, "cp -p source build; echo 2 >> source")
+		w.change("cp -p source build")
+		r.commit(plain)
+	}
 }

@@ -24,8 +24,8 @@ func (l *CommitState) findRequiredOutputs(ctx context.Context, capture *snapshot
 // findRegenerableMoves returns the regenerable paths to which the run moved other saved files. No tool can make those again.
 func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapshot.Capture, changes changeList) (map[string]bool, error) {
 	isDeletedName := map[string]bool{}
-	// overwrittenTimes has the files that the run may have moved away and created again, as in a rotation.
-	overwrittenTimes := map[contentKey]int64{}
+	// rotated has the files that the run may have moved away and created again, as in a rotation.
+	rotated := map[contentKey]manifest.Entry{}
 	missing := map[contentKey][]manifest.Entry{}
 	for c := range changes.all() {
 		isDeleted := c.before.Exists() && c.before.Kind != manifest.Directory && c.after.Kind != c.before.Kind
@@ -33,11 +33,11 @@ func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapsho
 			missing[getContentKey(c.before)] = append(missing[getContentKey(c.before)], c.before)
 			isDeletedName[path.Base(c.before.Path)] = true
 		} else if !isDeleted && c.before.Size > 0 && !l.isRegenerableIn(c.before.Path, l.savedTree) {
-			overwrittenTimes[getContentKey(c.before)] = c.before.ModifiedNanos
+			rotated[getContentKey(c.before)] = c.before
 		}
 	}
 	isMoved, isFound := map[string]bool{}, map[contentKey]bool{}
-	if len(missing)+len(overwrittenTimes) == 0 {
+	if len(missing)+len(rotated) == 0 {
 		return isMoved, nil
 	}
 	var targets, overwritten []manifest.Entry
@@ -52,8 +52,10 @@ func (l *CommitState) findRegenerableMoves(ctx context.Context, capture *snapsho
 		}
 		if slices.ContainsFunc(missing[key], isSource) {
 			isMoved[c.after.Path], isFound[key] = isRegenerable, true
-		} else if modifiedNanos, ok := overwrittenTimes[key]; ok && modifiedNanos == c.after.ModifiedNanos {
-			isMoved[c.after.Path] = isRegenerable
+		} else if source, ok := rotated[key]; ok && isRegenerable && source.ModifiedNanos == c.after.ModifiedNanos {
+			// A build's cp -p has the same bytes and time, and another inode.
+			origin := capture.FindFileOrigin(c.after.Path)
+			isMoved[c.after.Path] = origin.ID == l.getSavedDirectoryID(source.Path) || origin.IsCopiedUp && !c.before.Exists()
 		} else if !isRegenerable || c.after.Kind != manifest.File || path.Ext(c.after.Path) == ".pyc" {
 			continue // Bytecode has the text of its module.
 		} else if !c.before.Exists() {
