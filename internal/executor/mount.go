@@ -285,6 +285,7 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
 		return nil, err
 	}
+	callerContext := ctx
 	if !request.GetDiscard() { // It can lose nothing, and a canceled run waits for it only briefly.
 		var cancel context.CancelFunc
 		ctx, cancel = s.detachFromCaller(ctx)
@@ -303,7 +304,7 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 			return nil, err
 		}
 	}
-	if err := m.commitState.WithdrawPending(ctx); err != nil {
+	if err := m.commitState.WithdrawPending(callerContext); err != nil { // It can wait for a whole outage.
 		return nil, err
 	}
 	if err := m.checkReported(); err != nil && request.GetUnlessUnreported() {

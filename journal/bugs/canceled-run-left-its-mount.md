@@ -6,4 +6,6 @@
 
 **Fix.** An unmount without `--discard` goes on for up to a minute after its caller has left, within the call's deadline. **Cost.** An interrupted `unmount`, which exits 76, can still succeed afterwards.
 
+An independent tester (a model) found that this also kept the mount from `status` while a pending commit waited for an outage, so that wait still ends with its caller. Only its script checks that.
+
 **Test.** `TestUnmountOutlivesItsCaller` in `test/writeback`.
