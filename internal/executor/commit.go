@@ -95,7 +95,23 @@ func (s *service) executeCommit(ctx context.Context, m *mount, request *pb.Commi
 	if err == nil && !response.GetChanged() {
 		err = m.confirmUnchanged(ctx)
 	}
+	if earlier := m.commitState.GetUnreportedResponse(); earlier != nil && request.GetRequestKey() == "" && apierror.HasCode(err, apierror.BaseReadFailed) {
+		// Without a later change this repeats a commit that was captured before the failure, and applied.
+		if m.isUnchanged(ctx, capture) {
+			return earlier, nil
+		}
+	}
 	return response, err
+}
+
+// isUnchanged reports whether an acquired mount is known to have no unsaved change.
+func (m *mount) isUnchanged(ctx context.Context, captureMount writeback.CaptureFunc) bool {
+	capture, err := captureMount(ctx)
+	if err != nil {
+		return false
+	}
+	defer capture.Close()
+	return m.checkSaved(ctx, capture) == nil
 }
 
 func (s *service) CommitPaths(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {

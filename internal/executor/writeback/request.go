@@ -287,6 +287,11 @@ func addEarlierOutcome(err error, outcome *pb.CommitOutcome) error {
 	return wrapped
 }
 
+// GetUnreportedResponse returns the result of an applied commit that no caller has acknowledged, or nil.
+func (l *CommitState) GetUnreportedResponse() *pb.CommitResponse {
+	return l.state.GetUnreported().GetResponse()
+}
+
 // DescribeUnreported returns the commit whose answer no caller has acknowledged, or nil. It is not applied if its generation is 0, unless it is pending.
 func (l *CommitState) DescribeUnreported() *pb.UnreportedCommit {
 	if outcome := l.state.GetUnreported(); outcome != nil {
