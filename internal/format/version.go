@@ -16,6 +16,8 @@ const (
 	StateVersion1 StateVersion = 1
 	// StateVersion2 covers every command and field whose comment in proto/ says "Since version 2".
 	StateVersion2 StateVersion = 2
+	// StateVersion3 covers every command, field and rule whose comment says "Since version 3".
+	StateVersion3 StateVersion = 3
 	// NewestStateVersion is the newest version that this build supports.
-	NewestStateVersion = StateVersion2
+	NewestStateVersion = StateVersion3
 )

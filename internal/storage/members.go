@@ -59,8 +59,13 @@ type raftGroup struct {
 
 func (g raftGroup) CheckLeader() error { return g.service.checkLeader() }
 
+// CheckRunning also requires this build's format version, which may become active before member has joined.
 func (g raftGroup) CheckRunning(ctx context.Context, member *pb.Member) error {
-	return g.service.checkMember(ctx, member)
+	supported, err := g.service.querySupportedVersion(ctx, member)
+	if err == nil && supported < format.NewestStateVersion {
+		return apierror.New(apierror.InvalidArgument, "storage node %q does not support format version %d; upgrade it", member.GetName(), format.NewestStateVersion)
+	}
+	return err
 }
 
 // pollMember asks a member for its own status.
@@ -74,20 +79,18 @@ func (s *service) pollMember(ctx context.Context, member *pb.Member) (*pb.GetNod
 	return status, nil
 }
 
-// checkMember fails unless member answers at its address, under its name, and supports this build's format version.
-func (s *service) checkMember(ctx context.Context, member *pb.Member) error {
+// querySupportedVersion returns the newest format version of member's build. It fails unless member answers at its address, under its name.
+func (s *service) querySupportedVersion(ctx context.Context, member *pb.Member) (format.StateVersion, error) {
 	status, err := s.pollMember(ctx, member)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if supported := status.GetNode().GetSupportedFormatVersion(); supported < format.NewestStateVersion {
-		return apierror.New(apierror.InvalidArgument, "storage node %q does not support format version %d; upgrade it", member.GetName(), format.NewestStateVersion)
-	}
-	if node := status.GetNode(); node.GetName() != member.GetName() || node.GetZone() != member.GetZone() {
-		return apierror.New(apierror.InvalidArgument, "the node at %q is %q in zone %q, expected %q in zone %q",
+	node := status.GetNode()
+	if node.GetName() != member.GetName() || node.GetZone() != member.GetZone() {
+		return 0, apierror.New(apierror.InvalidArgument, "the node at %q is %q in zone %q, expected %q in zone %q",
 			member.GetAddress(), node.GetName(), node.GetZone(), member.GetName(), member.GetZone())
 	}
-	return nil
+	return max(node.GetSupportedFormatVersion(), format.StateVersion1), nil
 }
 
 func (g raftGroup) AddMember(ctx context.Context, member *pb.Member) error {

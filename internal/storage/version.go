@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,7 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// runVersionGate raises the format version once this node leads and every member supports it.
+// runVersionGate raises the format version, while this node leads, to the newest one that every member supports.
 // Members cannot announce their builds through the log, because an older one would refuse that command.
 func (s *service) runVersionGate(ctx context.Context) error {
 	for delay := time.Duration(0); s.replica.getGlobal().GetFormatVersion() < format.NewestStateVersion; {
@@ -37,14 +38,23 @@ func (s *service) runVersionGate(ctx context.Context) error {
 }
 
 func (s *service) raiseFormatVersion(ctx context.Context) error {
-	raise := &pb.RaiseFormatVersion{Version: format.NewestStateVersion, DigestKey: manifest.NewDigestKey()[:]}
+	raise := &pb.RaiseFormatVersion{DigestKey: manifest.NewDigestKey()[:]}
+	members := s.replica.GetMembership().GetMembers()
+	supportedVersions := make([]format.StateVersion, len(members))
 	var polls errgroup.Group
-	for _, member := range s.replica.GetMembership().GetMembers() {
+	for index, member := range members {
 		raise.PolledMemberIds = append(raise.PolledMemberIds, member.GetId())
-		polls.Go(func() error { return s.checkMember(ctx, member) })
+		polls.Go(func() (err error) {
+			supportedVersions[index], err = s.querySupportedVersion(ctx, member)
+			return err
+		})
 	}
 	if err := polls.Wait(); err != nil {
 		return err
+	}
+	raise.Version = slices.Min(append(supportedVersions, format.NewestStateVersion))
+	if raise.Version == format.StateVersion1 || s.replica.isActive(raise.Version) {
+		return fmt.Errorf("a member supports only format version %d", raise.GetVersion())
 	}
 	result, err := s.appendOwnCommand(ctx, &pb.Command{Operation: &pb.Command_RaiseFormatVersion{RaiseFormatVersion: raise}})
 	if err != nil {

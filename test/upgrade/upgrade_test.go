@@ -217,11 +217,12 @@ func TestDowngradedNodeIsRefused(t *testing.T) {
 	f.StartAll()
 
 	downgraded.Stop()
-	require.Contains(t, runReleaseNode(), "format version 2")
+	require.Contains(t, runReleaseNode(), fmt.Sprint("format version ", format.NewestStateVersion))
 
 	downgraded.Wipe()
 	f.startBinary(downgraded, f.releaseBinary)
-	testcluster.WaitUntil(t, "the others refuse the node", func() bool { return strings.Contains(readLog(t, downgraded), "format version 2 is active") })
+	refusal := fmt.Sprintf("format version %d is active", format.NewestStateVersion)
+	testcluster.WaitUntil(t, "the others refuse the node", func() bool { return strings.Contains(readLog(t, downgraded), refusal) })
 	f.Create("during-the-downgrade", "")
 	require.Error(t, downgraded.CheckReady(t.Context()))
 

@@ -23,4 +23,5 @@ func TestFormatVersionRisesOnlyIfEveryMemberWasPolled(t *testing.T) {
 	require.Equal(t, format.StateVersion2, raise(format.StateVersion2, 1, 2, 3).GetFormatVersion())
 	c.Restart()
 	require.Equal(t, format.StateVersion2, raise(format.StateVersion1, 1, 2, 3).GetFormatVersion(), "the version never falls")
+	require.Equal(t, format.StateVersion3, raise(format.StateVersion3, 1, 2, 3).GetFormatVersion())
 }
