@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -44,7 +43,7 @@ func TestHistoryOfTheReleaseGetsTheNewGuarantees(t *testing.T) {
 		f.startBinary(n, f.currentBinary)
 		n.WaitReady()
 	}
-	testcluster.WaitUntil(t, "the gate opens", func() bool { return f.readFormatVersion() == format.NewestStateVersion })
+	f.waitForNewestFormatVersion()
 
 	// A fork's digest is computed from its rows, with the key.
 	testcluster.WaitUntil(t, "a new generation of the old workspace has a keyed digest", func() bool {

@@ -127,6 +127,10 @@ func (f *fixture) readFormatVersion() format.StateVersion {
 	return status.FormatVersion
 }
 
+func (f *fixture) waitForNewestFormatVersion() {
+	testcluster.WaitUntil(f.t, "the gate opens", func() bool { return f.readFormatVersion() == format.NewestStateVersion })
+}
+
 // waitForEqualStates waits for a comparison of the whole state. The cluster's clean-up reports any difference.
 func (f *fixture) waitForEqualStates() {
 	const metric = "snapws_consensus_state_check_passes_total"
@@ -168,7 +172,7 @@ func TestRollingUpgradeFromTheRelease(t *testing.T) {
 		require.Equal(t, format.StateVersion1, f.readFormatVersion(), "the gate opened before %s was upgraded", n.Name)
 		upgradeNode(n)
 	}
-	testcluster.WaitUntil(t, "the gate opens", func() bool { return f.readFormatVersion() == format.NewestStateVersion })
+	f.waitForNewestFormatVersion()
 	f.exerciseExecutors()
 	l.waitForRuns()
 	upgradeNode(f.Executors[1])
