@@ -9,6 +9,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/internal/storage/consensus"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -59,10 +60,10 @@ type raftGroup struct {
 
 func (g raftGroup) CheckLeader() error { return g.service.checkLeader() }
 
-// CheckRunning also requires this build's format version, which may become active before member has joined.
+// CheckRunning also requires this build's format version of a new member, because it may become active before that has joined.
 func (g raftGroup) CheckRunning(ctx context.Context, member *pb.Member) error {
 	supported, err := g.service.querySupportedVersion(ctx, member)
-	if err == nil && supported < format.NewestStateVersion {
+	if err == nil && supported < format.NewestStateVersion && redundancy.FindMember(g.GetMembership(), member.GetId()) == nil {
 		return apierror.New(apierror.InvalidArgument, "storage node %q does not support format version %d; upgrade it", member.GetName(), format.NewestStateVersion)
 	}
 	return err

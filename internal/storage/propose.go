@@ -60,8 +60,14 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	finishGuard, err := s.guardVersion1(ctx, command)
+	if err != nil {
+		finish()
+		return nil, err
+	}
 	// A sender that gives up does not take its entry out of the log, so its locks are held until the entry is applied.
 	result, err := s.appendCommand(context.WithoutCancel(ctx), command)
+	finishGuard()
 	finish()
 	if err != nil {
 		return nil, err

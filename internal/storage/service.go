@@ -48,6 +48,7 @@ type service struct {
 	// mountSlots bounds the OpenMount commands in progress, and mountQueueSlots those that wait.
 	mountSlots, mountQueueSlots *semaphore.Weighted
 	largeCommitSlots            *largeCommitSlots
+	version1Locks               *version1Locks
 	isDiskFull                  atomic.Bool
 	// erasedIndex is the finish_index up to which this node has erased every purge.
 	erasedIndex atomic.Uint64
@@ -62,6 +63,7 @@ func newService(config Config, self *identity.Identity, local *replica, packs *p
 		reservations: reservation.NewQueue(), contention: newContentionTable(), instances: newInstanceTable(), manifestParts: newPartCache(),
 		manifestStreamSlots: newStreamSlots(maxManifestStreams), manifestScanSlots: semaphore.NewWeighted(maxManifestScans),
 		mountSlots: semaphore.NewWeighted(maxOpeningMounts), mountQueueSlots: semaphore.NewWeighted(maxWaitingMounts), largeCommitSlots: newLargeCommitSlots(),
+		version1Locks: newVersion1Locks(),
 	}
 }
 

@@ -1,11 +1,34 @@
-# Some bugs of the last release last until the upgrade is complete
+# Some bugs of release 1e12859 last until the upgrade is complete
 
-- **Status:** open.
+- **Status:** narrowed. A leader of this build prevents the wrong commits. A leader of an earlier build does not.
 - **Found by:** the developer (a model) who fixed the related bug.
-- **Trigger:** Keep one storage node at 1e12859. Two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
-  A rebase unpins its mount's commits, a raised retention misses a generation, `base_expired` uses up a request ID, and `declare-lost` refuses no earlier mount.
-  At any version, the release's `config` replaces all kinds of rule, and clients that do not acknowledge a result lose it with its reply.
-  Until version 2, `config` with a rule flag is refused, and `unmount --discard`, `rebase` and `checkpoint` of a mount with a pending commit exit 76 on a healthy cluster.
-- **Cause:** Version 1 must apply the log exactly as the release does, or a mixed cluster would diverge.
-- **Suggested fix:** None in the state machine. The leader could refuse the affected commits until version 2 is active.
-- **Test:** `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs`, as an expected failure.
+- **Cause:** Version 1 must apply the log exactly as 1e12859 does, or a mixed cluster would diverge.
+- **Fix:** At version 1 the leader checks each commit against the applied state, and appends it with a rejection, which both builds record (`state/view_version1.go`).
+
+| symptom at version 1 | what the leader does |
+| --- | --- |
+| A direct commit created `d/` and `d/x` while a staged one deleted `d`, and `d/x` was left without a parent. | The direct commit waits for the stage, and then conflicts. |
+| Two mounts created `queue/`, and either could delete it. Preconditions missed the second creation. | A second creation that writes nothing below the directory is `unavailable`. Any other is visible in the directory's summary, and a deletion or a mode change conflicts with it. |
+| `base_expired` used up a request ID. | The refusal is appended without the key. |
+| A raised retention missed a generation whose successor was collected. | Collection uses the clock of the next generation that is left, at every version, and the leader filters the list of an old collector. |
+
+- **Cost** (not measured), at version 1 only: the commits of a workspace are proposed one at a time, each after a round of the quorum. Concurrent creations of one empty directory
+  do not merge.
+- **Rejected:** Raising the base of a merged creation would make version 1 write its row, but a changed operation no longer matches the hash in its recorded result.
+  Refusing each deletion of a directory that an overlapping run could have created would refuse ordinary consumers of a queue.
+- **Tests:** `TestLeaderGuardsTheCommitsOfVersion1`, `TestRaisedRetentionKeepsAGenerationWhoseSuccessorVersion1Expired`, `TestLeaderProtectsAConcurrentlyCreatedDirectoryAtVersion1`.
+
+## What remains
+
+**Under a leader of an earlier build,** all four symptoms remain. With an executor of an earlier build too, no fix is possible: new code then runs only in followers, which must apply what
+the leader has appended. An empty directory that such a leader merged stays unprotected for the mounts that are open, under any later leader: the state after that commit is the same as
+after one without the directory, so no check can tell them apart. `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs` shows that, as an expected failure.
+
+**Version 1 has no record** for the following, so a leader could only refuse every rebase, or every commit after the event:
+
+- A rebase unpins its mount's commits, which are then collected after the retention. Nothing links the two mounts. An executor could keep the replaced mount open; that was not tried.
+- `declare-lost` refuses no earlier mount.
+- A commit that replaces a directory does not refuse later commits below it.
+
+**At any version,** the `config` of 1e12859 replaces all kinds of rule, and its clients, which acknowledge no result, lose one with its reply.
+Until version 2, `config` with a rule flag is refused, and `unmount --discard`, `rebase` and `checkpoint` of a mount with a pending commit exit 76 on a healthy cluster.

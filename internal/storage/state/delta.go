@@ -131,20 +131,23 @@ func (e *editor) addConflict(path string, generation uint64) {
 	}
 }
 
-// buildConflictError sorts the conflicts, keeps the newest for each path, and adds their authors.
 func (e *editor) buildConflictError() error {
-	conflicts := e.progress.Conflicts
+	return e.t.newConflictError(e.workspace, e.progress.Conflicts)
+}
+
+// newConflictError sorts the conflicts, keeps the newest for each path, and adds their authors.
+func (s *store) newConflictError(workspace *pb.WorkspaceRecord, conflicts []*pb.Conflict) error {
 	slices.SortFunc(conflicts, func(a, b *pb.Conflict) int {
 		return cmp.Or(bytes.Compare(a.Path, b.Path), cmp.Compare(b.Generation, a.Generation))
 	})
 	conflicts = slices.CompactFunc(conflicts, func(a, b *pb.Conflict) bool { return bytes.Equal(a.Path, b.Path) })
-	authors := e.t.newAuthorCache(e.workspace)
+	authors := s.newAuthorCache(workspace)
 	for _, conflict := range conflicts {
 		conflict.Author, conflict.Labels = authors.describeGeneration(conflict.Generation)
 	}
 	first := conflicts[0]
 	err := apierror.New(apierror.Conflict, "%d conflict(s) in workspace %q, the first at %q, which generation %d changed",
-		len(conflicts), e.workspace.Name, cmp.Or(string(first.Path), "."), first.Generation)
+		len(conflicts), workspace.Name, cmp.Or(string(first.Path), "."), first.Generation)
 	err.Conflicts = conflicts
 	return err
 }
@@ -207,8 +210,7 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 		return head, nil
 	}
 
-	isMergedCreation := changedGeneration > base && entry.Kind == manifest.Directory && entry.HasSameContent(old) &&
-		e.rows.findVersion(entry.Path, base).getKind() == manifest.Absent
+	isMergedCreation := e.rows.isMergedCreation(entry, head, base)
 	if isMergedCreation && e.t.isActive(format.StateVersion2) {
 		e.writeMergedCreation(old, entry, head, staged)
 		return head, nil

@@ -19,6 +19,12 @@ func (e *editor) isBehindStage() bool {
 	return e.stageNumber == 0 && getPublishingStage(e.workspace) != nil && e.t.isActive(format.StateVersion2)
 }
 
+// isMergedCreation reports whether entry creates the directory head, which another commit has created after base.
+func (r *rowReader) isMergedCreation(entry manifest.Entry, head row, base uint64) bool {
+	return head.getContentGeneration() > base && entry.Kind == manifest.Directory && entry.HasSameContent(head.parseEntry(entry.Path)) &&
+		r.findVersion(entry.Path, base).getKind() == manifest.Absent
+}
+
 // writeMergedCreation writes the creation of the directory old, which another commit has created after the base.
 func (e *editor) writeMergedCreation(old, entry manifest.Entry, head, staged row) {
 	e.checkReplacedDirectories(manifest.Entry{Path: entry.Path})

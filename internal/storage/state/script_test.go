@@ -41,6 +41,8 @@ type script struct {
 	*statetest.Cluster
 	workspaceIDs map[string][]byte
 	mounts       map[string]*scriptMount
+	// isGuarded makes commits pass GuardVersion1Commit, as on a leader.
+	isGuarded bool
 }
 
 type scriptMount struct {
@@ -162,7 +164,7 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 	case "close":
 		return s.apply(name, &pb.CloseMounts{MountIds: [][]byte{mount.ID}})
 	case "commit":
-		return s.Step(s.newCommit(name, &pb.Payload{Delta: s.buildDelta(arguments, options)}, options))
+		return s.stepCommit(s.newCommit(name, &pb.Payload{Delta: s.buildDelta(arguments, options)}, options))
 	case "stage":
 		if mount.stage == nil || mount.command != nil {
 			mount.stage, mount.command = &pb.Payload{StageId: statetest.NewID()}, nil
@@ -176,10 +178,11 @@ func (s *script) runCommand(verb, name string, arguments []string, options map[s
 		if mount.command == nil {
 			s.newCommit(name, mount.stage, options)
 		}
-		if verb == "finish" {
-			return s.Apply(mount.command)
+		result := s.stepCommit(mount.command)
+		for verb == "finish" && result.InProgress {
+			result = s.stepCommit(mount.command)
 		}
-		return s.Step(mount.command)
+		return result
 	case "abort":
 		return s.apply(name, &pb.AbortStage{StageId: mount.stage.StageId})
 	case "renew":

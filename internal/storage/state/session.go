@@ -147,6 +147,10 @@ func (s *store) getMount(mountID []byte) *pb.MountRecord {
 	return getRecord[pb.MountRecord](s, makeKey(tableMount, mountID))
 }
 
+func newMountExpired(mountID []byte) error {
+	return apierror.New(apierror.BaseExpired, "mount %x no longer pins its base: it was closed, its lease expired, or storage recovered from a loss", mountID)
+}
+
 // findOwnMount returns an open mount of the request's session.
 func (t *transaction) findOwnMount(r request, mountID, workspaceID []byte) (*pb.MountRecord, error) {
 	if err := cmp.Or(validateID("mount_id", mountID), validateID("workspace_id", workspaceID)); err != nil {
@@ -155,8 +159,7 @@ func (t *transaction) findOwnMount(r request, mountID, workspaceID []byte) (*pb.
 	mount := t.getMount(mountID)
 	switch {
 	case mount == nil || t.isFenced(mount.Session, mountID):
-		return nil, apierror.New(apierror.BaseExpired, "mount %x no longer pins its base: it was closed, its lease expired, or storage recovered from a loss",
-			mountID)
+		return nil, newMountExpired(mountID)
 	case mount.Session != r.Session:
 		return nil, apierror.New(apierror.PermissionDenied, "mount %x belongs to executor %q, not %q", mountID, mount.Session, r.Session)
 	case !bytes.Equal(mount.WorkspaceId, workspaceID):

@@ -86,7 +86,7 @@ func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, er
 		if v.isRoot(workspace, record) {
 			continue
 		}
-		clock := v.getSupersededClock(workspace, record)
+		clock := v.getLatestSupersededClock(workspace, record)
 		if clock+global.RetentionNs > global.Clock || len(expiry.Generations) == maxGarbageCount {
 			finish.GarbageClock, expiry.IsIdle, expiry.IsTruncated = &clock, false, len(expiry.Generations) == maxGarbageCount
 			break
@@ -94,6 +94,18 @@ func (v *View) PlanExpiry(workspaceID id.Workspace, isForced bool) (_ Expiry, er
 		expiry.Generations = append(expiry.Generations, record.Info.Generation)
 	}
 	return expiry, nil
+}
+
+// getLatestSupersededClock is getSupersededClock for a plan. If version 1 has expired the next generation, it returns the clock of a later one.
+// That had passed the retention then, so the two differ in effect only after the retention was raised.
+func (v *View) getLatestSupersededClock(workspace *pb.WorkspaceRecord, record *pb.GenerationRecord) int64 {
+	clock := v.getSupersededClock(workspace, record)
+	if clock == -maxDuration && record.Info.Generation >= workspace.PurgedBefore {
+		for _, value := range v.scan(makeKey(tableGeneration, workspace.Id), encodeNumber(record.Info.Generation+1)) {
+			return decodeRecord[pb.GenerationRecord](value).Clock
+		}
+	}
+	return clock
 }
 
 // Inventory lists the packs and inline chunks that a compaction may replace:

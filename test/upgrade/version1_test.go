@@ -1,0 +1,38 @@
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestLeaderProtectsAConcurrentlyCreatedDirectoryAtVersion1(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Init(t, testcluster.Config{ExecutorCount: 1, Backend: testcluster.Copy})
+	f, executor, oldNode := &fixture{Cluster: cluster, t: t}, cluster.Executors[0], cluster.Storage[0]
+	oldNode.Argv[0] = testcluster.BuildCommit(t, releaseCommit)
+	f.StartAll()
+	oldNode.Stop() // A node of the current build leads from here on.
+	f.Create("ws", "")
+	first, second := f.Mount(executor, "ws", client.MountOptions{}).Path, f.Mount(executor, "ws", client.MountOptions{}).Path
+	commitScript := func(path, script string) error {
+		testcluster.RunTool(t, "sh", "-ec", `cd "$0"; `+script, path)
+		_, err := executor.Client.Commit(t.Context(), path, client.CommitOptions{})
+		return err
+	}
+	require.NoError(t, commitScript(first, "mkdir queue"))
+	require.ErrorContains(t, commitScript(second, "mkdir queue"), "needs format version 2")
+	require.NoError(t, commitScript(second, "touch queue/job"))
+	require.NoError(t, commitScript(second, "rm queue/job"))
+	require.ErrorIs(t, commitScript(first, "rmdir queue"), client.ErrConflict)
+	require.ErrorIs(t, commitScript(second, "rmdir queue"), client.ErrConflict)
+	_, err := os.Stat(filepath.Join(f.Mount(executor, "ws", client.MountOptions{}).Path, "queue"))
+	require.NoError(t, err)
+	require.Equal(t, format.StateVersion1, f.readFormatVersion())
+}
