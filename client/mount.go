@@ -197,13 +197,38 @@ func (m MergeMode) encode() (pb.MergeMode, error) {
 	return 0, newError(ErrInvalidArgument, "merge mode is %q, expected %q or %q", m, MergeText, MergeUnion)
 }
 
+// ReplayedChanges says what Commit does with the changes that an earlier, replayed Commit of the mount left unsaved.
+type ReplayedChanges string
+
+// The values of ReplayedChanges. The default is ReplayedRefuse for Commit, and ReplayedSkip for Run.
+const (
+	// ReplayedRefuse gives ErrAlreadyExists.
+	ReplayedRefuse ReplayedChanges = "refuse"
+	// ReplayedSkip lists them under Skipped. It gives ErrAlreadyExists if they cannot be separated from new work.
+	ReplayedSkip ReplayedChanges = "skip"
+	// ReplayedSave saves them, although that may apply their work twice.
+	ReplayedSave ReplayedChanges = "save"
+)
+
+func (r ReplayedChanges) encode() (pb.ReplayedChanges, error) {
+	switch r {
+	case "", ReplayedRefuse:
+		return pb.ReplayedChanges_REPLAYED_CHANGES_REFUSE, nil
+	case ReplayedSkip:
+		return pb.ReplayedChanges_REPLAYED_CHANGES_SKIP, nil
+	case ReplayedSave:
+		return pb.ReplayedChanges_REPLAYED_CHANGES_SAVE, nil
+	}
+	return 0, newError(ErrInvalidArgument, "ReplayedChanges is %q, expected %q, %q or %q", r, ReplayedRefuse, ReplayedSkip, ReplayedSave)
+}
+
 // CommitOptions configures Commit.
 type CommitOptions struct {
 	Message string
 	// Author defaults to the caller's user name and the executor's name.
 	Author string
 	Merge  MergeMode
-	// Paths, if set, limits the commit to the changes at or below them, with the directories and atomic groups that they need.
+	// Paths, unless it is nil, limits the commit to the changes at or below them, with the directories and atomic groups that they need.
 	Paths []string
 	// RequireUnchanged also refuses the commit if another one changed these paths, or their descendants.
 	RequireUnchanged []string
@@ -215,13 +240,13 @@ type CommitOptions struct {
 	ToFork string
 	// RequestID makes a repeat of the call return the first result. Log shows it.
 	RequestID string
+	// ReplayedChanges matters only after a Commit of the mount was replayed.
+	ReplayedChanges ReplayedChanges
 	// Reservation is the one that this commit uses, if any.
 	Reservation *Reservation
 
 	// provisional keeps a refusal from becoming the result of RequestID, because a rerun follows.
 	provisional bool
-	// refusesReplayedChanges says that RequestID does not permit saving the changes that a replayed commit left unsaved.
-	refusesReplayedChanges bool
 }
 
 // CommitResult is the result of Commit.
@@ -250,12 +275,19 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 	if err != nil {
 		return CommitResult{}, err
 	}
+	replayedChanges, err := options.ReplayedChanges.encode()
+	if err != nil {
+		return CommitResult{}, err
+	}
+	if options.Paths != nil && len(options.Paths) == 0 {
+		return CommitResult{}, newError(ErrInvalidArgument, "Paths is empty; pass nil to commit every change")
+	}
 	request := &pb.CommitRequest{
 		Directory: path, Message: options.Message, Author: options.Author, Merge: merge,
 		RequireUnchanged: encodePaths(options.RequireUnchanged), RequireHead: options.RequireHead,
 		AllowOpenFiles: options.AllowOpenFiles, ToFork: options.ToFork, RequestKey: options.RequestID, Provisional: options.provisional,
-		RefusesReplayedChanges: options.refusesReplayedChanges,
-		AcknowledgementId:      rand.Text(), Paths: encodePaths(options.Paths),
+		ReplayedChanges: replayedChanges, RefusesReplayedChanges: options.RequestID != "" && options.ReplayedChanges != ReplayedSave,
+		AcknowledgementId: rand.Text(), Paths: encodePaths(options.Paths),
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id

@@ -111,6 +111,7 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with a checkpoint")
 	}
 	options.Mount.applyRunDefaults()
+	options.Commit.ReplayedChanges = cmp.Or(options.Commit.ReplayedChanges, ReplayedSkip)
 	if options.Retries > 0 && options.Mount.Generation != 0 {
 		return result, newError(ErrInvalidArgument, "a rerun needs the newest snapshot, so retries cannot be combined with generation %d",
 			options.Mount.Generation)
@@ -200,7 +201,6 @@ func (r *run) lookUpResult(ctx context.Context) error {
 func (r *run) execute(ctx context.Context, contendedPaths []string, work func(context.Context, Mount) error) (string, error) {
 	commitOptions := r.options.Commit
 	commitOptions.provisional = r.result.Executions < r.options.Retries
-	commitOptions.refusesReplayedChanges = commitOptions.RequestID != ""
 	if len(contendedPaths) > 0 {
 		start := time.Now()
 		// The wait lasts as long as the earlier reruns, so the timeout of a call does not bound it.

@@ -105,5 +105,5 @@ func TestCommitCommandOfARunHasAllItsOptions(t *testing.T) {
 	words, err := exec.Command("sh", "-c", `printf '%s|' `+command).Output()
 	require.NoError(t, err)
 	require.Equal(t, "snapws|commit|/tmp/kept mount|--socket=/run/s|--request-id=job|--merge=union|--require-unchanged=a b|--require-unchanged=.|"+
-		"--require-head|--author=ada|--message=It's $done|", string(words))
+		"--require-head|--replayed-changes=skip|--author=ada|--message=It's $done|", string(words))
 }

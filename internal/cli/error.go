@@ -129,6 +129,7 @@ func formatCommitCommand(socket, directory string, options client.CommitOptions)
 	if options.RequireHead {
 		words = append(words, "--require-head")
 	}
+	addFlag("replayed-changes", string(cmp.Or(options.ReplayedChanges, client.ReplayedSkip)))
 	addFlag("author", options.Author)
 	addFlag("message", options.Message)
 	return strings.Join(words, " ")

@@ -133,4 +133,7 @@ func addCommitFlags(command *cobra.Command, options *client.CommitOptions) {
 	flags.StringArrayVar(&options.RequireUnchanged, "require-unchanged", nil, "also refuse if another commit changed `PATH` or a descendant of it (repeatable)")
 	flags.BoolVar(&options.RequireHead, "require-head", false, "also refuse if another commit changed any path")
 	addRequestIDFlag(flags, &options.RequestID)
+	addChoiceFlag(command, &options.ReplayedChanges, "replayed-changes",
+		"what to do with the changes that a replayed commit of the mount left unsaved (default refuse for commit, skip for run)",
+		string(client.ReplayedRefuse), string(client.ReplayedSkip), string(client.ReplayedSave))
 }

@@ -125,6 +125,9 @@ func validateCommit(request *pb.CommitRequest) error {
 	if slices.ContainsFunc(request.GetPaths(), func(path []byte) bool { return len(path) == 0 }) {
 		return apierror.New(apierror.InvalidArgument, "a path to commit is empty; \".\" names the whole mount")
 	}
+	if _, ok := pb.ReplayedChanges_name[int32(request.GetReplayedChanges())]; !ok {
+		return apierror.New(apierror.InvalidArgument, "replayed_changes is %d, which is unknown", request.GetReplayedChanges())
+	}
 	if request.GetToFork() == "" {
 		return cmp.Or(validateMergeMode(request.GetMerge()), normalizePreconditions(request.GetRequireUnchanged()), normalizeSelection(request.GetPaths()))
 	}

@@ -1,8 +1,10 @@
 # A step that was replayed is saved twice
 
-- **Status:** open for a command's own later commit. Fixed for a run's commit, a resumed mount and an inherited key ([the fix](replayed-commit-is-applied-twice.md)).
+- **Status:** fixed.
 - **Found by:** an independent tester (a model).
-- **Trigger:** A script repeats `echo charge >> ledger; snapws commit . --path ledger --request-id step-1`, which is replayed, and does not undo it. Its next commit has an unused key, `step-2`, and includes `ledger`. That exits 0, and `ledger` has both lines (C13).
-- **Cause:** A new key on `commit` is the documented way to save the covered changes anyway, and the next step's key looks the same.
-- **Suggested fix:** Require a flag for that, in place of a new key.
-- **Test:** `TestNextKeyedStepSavesAReplayedStepAgain` in `test/knownbugs`, as an expected failure. `TestReplayedStepIsNotSavedTwice` in `test/writeback` has the fixed cases.
+- **Symptom:** A script repeated `echo charge >> ledger; snapws commit . --path ledger --request-id step-1`, which was replayed. Its next commit, with the key `step-2`, exited 0, and `ledger` had both lines (C13).
+- **Cause:** A new key was the documented way to save the replayed changes anyway, and the next step's key looks the same.
+- **Fix:** No key permits that. Only `--replayed-changes=save` does, and `skip` commits the rest. The repeat that `run` prints has its own value of the flag.
+- **Failed attempts:** Two earlier fixes told some keys from others ([their record](replayed-commit-is-applied-twice.md)).
+- **Cost:** A program that saved such a mount with a new key needs the flag.
+- **Test:** `TestReplayedStepIsNotSavedTwice` in `test/writeback`, and `test_replayed_step_is_saved_only_on_request`.

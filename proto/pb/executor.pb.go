@@ -70,6 +70,58 @@ func (MergeMode) EnumDescriptor() ([]byte, []int) {
 	return file_executor_proto_rawDescGZIP(), []int{0}
 }
 
+// What a commit does with the changes that the mount has sent with a used request_key.
+type ReplayedChanges int32
+
+const (
+	// Fail with already_exists.
+	ReplayedChanges_REPLAYED_CHANGES_REFUSE ReplayedChanges = 0
+	// List them under skipped. It fails likewise if they cannot be told from new work.
+	ReplayedChanges_REPLAYED_CHANGES_SKIP ReplayedChanges = 1
+	ReplayedChanges_REPLAYED_CHANGES_SAVE ReplayedChanges = 2
+)
+
+// Enum value maps for ReplayedChanges.
+var (
+	ReplayedChanges_name = map[int32]string{
+		0: "REPLAYED_CHANGES_REFUSE",
+		1: "REPLAYED_CHANGES_SKIP",
+		2: "REPLAYED_CHANGES_SAVE",
+	}
+	ReplayedChanges_value = map[string]int32{
+		"REPLAYED_CHANGES_REFUSE": 0,
+		"REPLAYED_CHANGES_SKIP":   1,
+		"REPLAYED_CHANGES_SAVE":   2,
+	}
+)
+
+func (x ReplayedChanges) Enum() *ReplayedChanges {
+	p := new(ReplayedChanges)
+	*p = x
+	return p
+}
+
+func (x ReplayedChanges) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplayedChanges) Descriptor() protoreflect.EnumDescriptor {
+	return file_executor_proto_enumTypes[1].Descriptor()
+}
+
+func (ReplayedChanges) Type() protoreflect.EnumType {
+	return &file_executor_proto_enumTypes[1]
+}
+
+func (x ReplayedChanges) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplayedChanges.Descriptor instead.
+func (ReplayedChanges) EnumDescriptor() ([]byte, []int) {
+	return file_executor_proto_rawDescGZIP(), []int{1}
+}
+
 type WorkspaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workspace     string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
@@ -1007,8 +1059,9 @@ type CommitRequest struct {
 	Author string `protobuf:"bytes,10,opt,name=author,proto3" json:"author,omitempty"`
 	// The caller will rerun after a conflict, so a refusal is not recorded under request_key.
 	Provisional bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// request_key was not chosen for the changes that a replayed commit left unsaved, so it does not permit saving them.
-	RefusesReplayedChanges bool `protobuf:"varint,12,opt,name=refuses_replayed_changes,json=refusesReplayedChanges,proto3" json:"refuses_replayed_changes,omitempty"`
+	// Ignored. Without it, an executor of the previous release takes request_key for REPLAYED_CHANGES_SAVE.
+	RefusesReplayedChanges bool            `protobuf:"varint,12,opt,name=refuses_replayed_changes,json=refusesReplayedChanges,proto3" json:"refuses_replayed_changes,omitempty"`
+	ReplayedChanges        ReplayedChanges `protobuf:"varint,13,opt,name=replayed_changes,json=replayedChanges,proto3,enum=snapws.v1.ReplayedChanges" json:"replayed_changes,omitempty"`
 	// Random. A caller that sets it calls AcknowledgeCommit. Without it, an answer counts as received once it is sent.
 	AcknowledgementId string `protobuf:"bytes,21,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
 	// If set, only the changes at or below these paths are saved, with the directories and atomic groups that they need.
@@ -1129,6 +1182,13 @@ func (x *CommitRequest) GetRefusesReplayedChanges() bool {
 		return x.RefusesReplayedChanges
 	}
 	return false
+}
+
+func (x *CommitRequest) GetReplayedChanges() ReplayedChanges {
+	if x != nil {
+		return x.ReplayedChanges
+	}
+	return ReplayedChanges_REPLAYED_CHANGES_REFUSE
 }
 
 func (x *CommitRequest) GetAcknowledgementId() string {
@@ -3459,7 +3519,7 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x87\x04\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xce\x04\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3474,7 +3534,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x06author\x18\n" +
 	" \x01(\tR\x06author\x12 \n" +
 	"\vprovisional\x18\v \x01(\bR\vprovisional\x128\n" +
-	"\x18refuses_replayed_changes\x18\f \x01(\bR\x16refusesReplayedChanges\x12-\n" +
+	"\x18refuses_replayed_changes\x18\f \x01(\bR\x16refusesReplayedChanges\x12E\n" +
+	"\x10replayed_changes\x18\r \x01(\x0e2\x1a.snapws.v1.ReplayedChangesR\x0freplayedChanges\x12-\n" +
 	"\x12acknowledgement_id\x18\x15 \x01(\tR\x11acknowledgementId\x12\x14\n" +
 	"\x05paths\x18\x1e \x03(\fR\x05paths\"\x85\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
@@ -3655,7 +3716,11 @@ const file_executor_proto_rawDesc = "" +
 	"\tMergeMode\x12\x13\n" +
 	"\x0fMERGE_MODE_NONE\x10\x00\x12\x13\n" +
 	"\x0fMERGE_MODE_TEXT\x10\x01\x12\x14\n" +
-	"\x10MERGE_MODE_UNION\x10\x022\xdb\x1a\n" +
+	"\x10MERGE_MODE_UNION\x10\x02*d\n" +
+	"\x0fReplayedChanges\x12\x1b\n" +
+	"\x17REPLAYED_CHANGES_REFUSE\x10\x00\x12\x19\n" +
+	"\x15REPLAYED_CHANGES_SKIP\x10\x01\x12\x19\n" +
+	"\x15REPLAYED_CHANGES_SAVE\x10\x022\xdb\x1a\n" +
 	"\x0fExecutorService\x12=\n" +
 	"\x06Create\x12\x18.snapws.v1.CreateRequest\x1a\x19.snapws.v1.CreateResponse\x12R\n" +
 	"\rCompareSource\x12\x1f.snapws.v1.CompareSourceRequest\x1a .snapws.v1.CompareSourceResponse\x126\n" +
@@ -3719,226 +3784,228 @@ func file_executor_proto_rawDescGZIP() []byte {
 	return file_executor_proto_rawDescData
 }
 
-var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_executor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_executor_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_executor_proto_goTypes = []any{
 	(MergeMode)(0),                     // 0: snapws.v1.MergeMode
-	(*WorkspaceRequest)(nil),           // 1: snapws.v1.WorkspaceRequest
-	(*GenerationResponse)(nil),         // 2: snapws.v1.GenerationResponse
-	(*SkippedPath)(nil),                // 3: snapws.v1.SkippedPath
-	(*CreateRequest)(nil),              // 4: snapws.v1.CreateRequest
-	(*CreateResponse)(nil),             // 5: snapws.v1.CreateResponse
-	(*CompareSourceRequest)(nil),       // 6: snapws.v1.CompareSourceRequest
-	(*CompareSourceResponse)(nil),      // 7: snapws.v1.CompareSourceResponse
-	(*Owner)(nil),                      // 8: snapws.v1.Owner
-	(*MountRequest)(nil),               // 9: snapws.v1.MountRequest
-	(*MountInfo)(nil),                  // 10: snapws.v1.MountInfo
-	(*GetStatusRequest)(nil),           // 11: snapws.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),          // 12: snapws.v1.GetStatusResponse
-	(*CommitRequest)(nil),              // 13: snapws.v1.CommitRequest
-	(*CommitResponse)(nil),             // 14: snapws.v1.CommitResponse
-	(*AcknowledgeCommitRequest)(nil),   // 15: snapws.v1.AcknowledgeCommitRequest
-	(*AcknowledgeCommitResponse)(nil),  // 16: snapws.v1.AcknowledgeCommitResponse
-	(*LookupCommitRequest)(nil),        // 17: snapws.v1.LookupCommitRequest
-	(*LookupCommitResponse)(nil),       // 18: snapws.v1.LookupCommitResponse
-	(*UndeleteRequest)(nil),            // 19: snapws.v1.UndeleteRequest
-	(*RebaseRequest)(nil),              // 20: snapws.v1.RebaseRequest
-	(*RebaseResponse)(nil),             // 21: snapws.v1.RebaseResponse
-	(*UnmountRequest)(nil),             // 22: snapws.v1.UnmountRequest
-	(*UnreportedCommit)(nil),           // 23: snapws.v1.UnreportedCommit
-	(*UnmountResponse)(nil),            // 24: snapws.v1.UnmountResponse
-	(*CancelMountRequest)(nil),         // 25: snapws.v1.CancelMountRequest
-	(*RenewRequest)(nil),               // 26: snapws.v1.RenewRequest
-	(*CheckpointRequest)(nil),          // 27: snapws.v1.CheckpointRequest
-	(*CheckpointResponse)(nil),         // 28: snapws.v1.CheckpointResponse
-	(*CheckpointMountsRequest)(nil),    // 29: snapws.v1.CheckpointMountsRequest
-	(*MountCheckpoint)(nil),            // 30: snapws.v1.MountCheckpoint
-	(*CheckpointMountsResponse)(nil),   // 31: snapws.v1.CheckpointMountsResponse
-	(*DeleteCheckpointRequest)(nil),    // 32: snapws.v1.DeleteCheckpointRequest
-	(*ListMountsRequest)(nil),          // 33: snapws.v1.ListMountsRequest
-	(*ListMountsResponse)(nil),         // 34: snapws.v1.ListMountsResponse
-	(*ListProtectedPathsRequest)(nil),  // 35: snapws.v1.ListProtectedPathsRequest
-	(*ListProtectedPathsResponse)(nil), // 36: snapws.v1.ListProtectedPathsResponse
-	(*SetDrainingRequest)(nil),         // 37: snapws.v1.SetDrainingRequest
-	(*SetDrainingResponse)(nil),        // 38: snapws.v1.SetDrainingResponse
-	(*HoldReservationRequest)(nil),     // 39: snapws.v1.HoldReservationRequest
-	(*HoldReservationResponse)(nil),    // 40: snapws.v1.HoldReservationResponse
-	(*GetProgressRequest)(nil),         // 41: snapws.v1.GetProgressRequest
-	(*Progress)(nil),                   // 42: snapws.v1.Progress
-	(*DiffRequest)(nil),                // 43: snapws.v1.DiffRequest
-	(*DiffResponse)(nil),               // 44: snapws.v1.DiffResponse
-	(*ForkRequest)(nil),                // 45: snapws.v1.ForkRequest
-	(*RestoreRequest)(nil),             // 46: snapws.v1.RestoreRequest
-	(*TagRequest)(nil),                 // 47: snapws.v1.TagRequest
-	(*ConfigureRequest)(nil),           // 48: snapws.v1.ConfigureRequest
-	(*ExportRequest)(nil),              // 49: snapws.v1.ExportRequest
-	(*ExportResponse)(nil),             // 50: snapws.v1.ExportResponse
-	(*ExecutorLocation)(nil),           // 51: snapws.v1.ExecutorLocation
-	(*LocateResponse)(nil),             // 52: snapws.v1.LocateResponse
-	(*GetClusterStatusRequest)(nil),    // 53: snapws.v1.GetClusterStatusRequest
-	nil,                                // 54: snapws.v1.MountRequest.LabelsEntry
-	nil,                                // 55: snapws.v1.MountInfo.LabelsEntry
-	nil,                                // 56: snapws.v1.MountInfo.TimingsEntry
-	nil,                                // 57: snapws.v1.CommitResponse.TimingsEntry
-	nil,                                // 58: snapws.v1.MountCheckpoint.LabelsEntry
-	(*PathChange)(nil),                 // 59: snapws.v1.PathChange
-	(*CheckpointInfo)(nil),             // 60: snapws.v1.CheckpointInfo
-	(*Error)(nil),                      // 61: snapws.v1.Error
-	(*PathRules)(nil),                  // 62: snapws.v1.PathRules
-	(*ListCheckpointsRequest)(nil),     // 63: snapws.v1.ListCheckpointsRequest
-	(*ListWorkspacesRequest)(nil),      // 64: snapws.v1.ListWorkspacesRequest
-	(*ReadLogRequest)(nil),             // 65: snapws.v1.ReadLogRequest
-	(*WatchRequest)(nil),               // 66: snapws.v1.WatchRequest
-	(*ListFilesRequest)(nil),           // 67: snapws.v1.ListFilesRequest
-	(*ReadFileRequest)(nil),            // 68: snapws.v1.ReadFileRequest
-	(*UploadRequest)(nil),              // 69: snapws.v1.UploadRequest
-	(*PurgeRequest)(nil),               // 70: snapws.v1.PurgeRequest
-	(*ListUsageRequest)(nil),           // 71: snapws.v1.ListUsageRequest
-	(*UpdateRulesRequest)(nil),         // 72: snapws.v1.UpdateRulesRequest
-	(*CollectRequest)(nil),             // 73: snapws.v1.CollectRequest
-	(*VerifyRequest)(nil),              // 74: snapws.v1.VerifyRequest
-	(*ListOpenMountsRequest)(nil),      // 75: snapws.v1.ListOpenMountsRequest
-	(*ListContendedPathsRequest)(nil),  // 76: snapws.v1.ListContendedPathsRequest
-	(*ListCheckpointsResponse)(nil),    // 77: snapws.v1.ListCheckpointsResponse
-	(*ListWorkspacesResponse)(nil),     // 78: snapws.v1.ListWorkspacesResponse
-	(*ReadLogResponse)(nil),            // 79: snapws.v1.ReadLogResponse
-	(*GenerationChanges)(nil),          // 80: snapws.v1.GenerationChanges
-	(*ReadPatchResponse)(nil),          // 81: snapws.v1.ReadPatchResponse
-	(*ListFilesResponse)(nil),          // 82: snapws.v1.ListFilesResponse
-	(*ReadFileResponse)(nil),           // 83: snapws.v1.ReadFileResponse
-	(*WorkspaceInfo)(nil),              // 84: snapws.v1.WorkspaceInfo
-	(*PurgeResponse)(nil),              // 85: snapws.v1.PurgeResponse
-	(*ListUsageResponse)(nil),          // 86: snapws.v1.ListUsageResponse
-	(*CollectResponse)(nil),            // 87: snapws.v1.CollectResponse
-	(*VerifyResponse)(nil),             // 88: snapws.v1.VerifyResponse
-	(*ClusterStatus)(nil),              // 89: snapws.v1.ClusterStatus
-	(*ListOpenMountsResponse)(nil),     // 90: snapws.v1.ListOpenMountsResponse
-	(*ListContendedPathsResponse)(nil), // 91: snapws.v1.ListContendedPathsResponse
+	(ReplayedChanges)(0),               // 1: snapws.v1.ReplayedChanges
+	(*WorkspaceRequest)(nil),           // 2: snapws.v1.WorkspaceRequest
+	(*GenerationResponse)(nil),         // 3: snapws.v1.GenerationResponse
+	(*SkippedPath)(nil),                // 4: snapws.v1.SkippedPath
+	(*CreateRequest)(nil),              // 5: snapws.v1.CreateRequest
+	(*CreateResponse)(nil),             // 6: snapws.v1.CreateResponse
+	(*CompareSourceRequest)(nil),       // 7: snapws.v1.CompareSourceRequest
+	(*CompareSourceResponse)(nil),      // 8: snapws.v1.CompareSourceResponse
+	(*Owner)(nil),                      // 9: snapws.v1.Owner
+	(*MountRequest)(nil),               // 10: snapws.v1.MountRequest
+	(*MountInfo)(nil),                  // 11: snapws.v1.MountInfo
+	(*GetStatusRequest)(nil),           // 12: snapws.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),          // 13: snapws.v1.GetStatusResponse
+	(*CommitRequest)(nil),              // 14: snapws.v1.CommitRequest
+	(*CommitResponse)(nil),             // 15: snapws.v1.CommitResponse
+	(*AcknowledgeCommitRequest)(nil),   // 16: snapws.v1.AcknowledgeCommitRequest
+	(*AcknowledgeCommitResponse)(nil),  // 17: snapws.v1.AcknowledgeCommitResponse
+	(*LookupCommitRequest)(nil),        // 18: snapws.v1.LookupCommitRequest
+	(*LookupCommitResponse)(nil),       // 19: snapws.v1.LookupCommitResponse
+	(*UndeleteRequest)(nil),            // 20: snapws.v1.UndeleteRequest
+	(*RebaseRequest)(nil),              // 21: snapws.v1.RebaseRequest
+	(*RebaseResponse)(nil),             // 22: snapws.v1.RebaseResponse
+	(*UnmountRequest)(nil),             // 23: snapws.v1.UnmountRequest
+	(*UnreportedCommit)(nil),           // 24: snapws.v1.UnreportedCommit
+	(*UnmountResponse)(nil),            // 25: snapws.v1.UnmountResponse
+	(*CancelMountRequest)(nil),         // 26: snapws.v1.CancelMountRequest
+	(*RenewRequest)(nil),               // 27: snapws.v1.RenewRequest
+	(*CheckpointRequest)(nil),          // 28: snapws.v1.CheckpointRequest
+	(*CheckpointResponse)(nil),         // 29: snapws.v1.CheckpointResponse
+	(*CheckpointMountsRequest)(nil),    // 30: snapws.v1.CheckpointMountsRequest
+	(*MountCheckpoint)(nil),            // 31: snapws.v1.MountCheckpoint
+	(*CheckpointMountsResponse)(nil),   // 32: snapws.v1.CheckpointMountsResponse
+	(*DeleteCheckpointRequest)(nil),    // 33: snapws.v1.DeleteCheckpointRequest
+	(*ListMountsRequest)(nil),          // 34: snapws.v1.ListMountsRequest
+	(*ListMountsResponse)(nil),         // 35: snapws.v1.ListMountsResponse
+	(*ListProtectedPathsRequest)(nil),  // 36: snapws.v1.ListProtectedPathsRequest
+	(*ListProtectedPathsResponse)(nil), // 37: snapws.v1.ListProtectedPathsResponse
+	(*SetDrainingRequest)(nil),         // 38: snapws.v1.SetDrainingRequest
+	(*SetDrainingResponse)(nil),        // 39: snapws.v1.SetDrainingResponse
+	(*HoldReservationRequest)(nil),     // 40: snapws.v1.HoldReservationRequest
+	(*HoldReservationResponse)(nil),    // 41: snapws.v1.HoldReservationResponse
+	(*GetProgressRequest)(nil),         // 42: snapws.v1.GetProgressRequest
+	(*Progress)(nil),                   // 43: snapws.v1.Progress
+	(*DiffRequest)(nil),                // 44: snapws.v1.DiffRequest
+	(*DiffResponse)(nil),               // 45: snapws.v1.DiffResponse
+	(*ForkRequest)(nil),                // 46: snapws.v1.ForkRequest
+	(*RestoreRequest)(nil),             // 47: snapws.v1.RestoreRequest
+	(*TagRequest)(nil),                 // 48: snapws.v1.TagRequest
+	(*ConfigureRequest)(nil),           // 49: snapws.v1.ConfigureRequest
+	(*ExportRequest)(nil),              // 50: snapws.v1.ExportRequest
+	(*ExportResponse)(nil),             // 51: snapws.v1.ExportResponse
+	(*ExecutorLocation)(nil),           // 52: snapws.v1.ExecutorLocation
+	(*LocateResponse)(nil),             // 53: snapws.v1.LocateResponse
+	(*GetClusterStatusRequest)(nil),    // 54: snapws.v1.GetClusterStatusRequest
+	nil,                                // 55: snapws.v1.MountRequest.LabelsEntry
+	nil,                                // 56: snapws.v1.MountInfo.LabelsEntry
+	nil,                                // 57: snapws.v1.MountInfo.TimingsEntry
+	nil,                                // 58: snapws.v1.CommitResponse.TimingsEntry
+	nil,                                // 59: snapws.v1.MountCheckpoint.LabelsEntry
+	(*PathChange)(nil),                 // 60: snapws.v1.PathChange
+	(*CheckpointInfo)(nil),             // 61: snapws.v1.CheckpointInfo
+	(*Error)(nil),                      // 62: snapws.v1.Error
+	(*PathRules)(nil),                  // 63: snapws.v1.PathRules
+	(*ListCheckpointsRequest)(nil),     // 64: snapws.v1.ListCheckpointsRequest
+	(*ListWorkspacesRequest)(nil),      // 65: snapws.v1.ListWorkspacesRequest
+	(*ReadLogRequest)(nil),             // 66: snapws.v1.ReadLogRequest
+	(*WatchRequest)(nil),               // 67: snapws.v1.WatchRequest
+	(*ListFilesRequest)(nil),           // 68: snapws.v1.ListFilesRequest
+	(*ReadFileRequest)(nil),            // 69: snapws.v1.ReadFileRequest
+	(*UploadRequest)(nil),              // 70: snapws.v1.UploadRequest
+	(*PurgeRequest)(nil),               // 71: snapws.v1.PurgeRequest
+	(*ListUsageRequest)(nil),           // 72: snapws.v1.ListUsageRequest
+	(*UpdateRulesRequest)(nil),         // 73: snapws.v1.UpdateRulesRequest
+	(*CollectRequest)(nil),             // 74: snapws.v1.CollectRequest
+	(*VerifyRequest)(nil),              // 75: snapws.v1.VerifyRequest
+	(*ListOpenMountsRequest)(nil),      // 76: snapws.v1.ListOpenMountsRequest
+	(*ListContendedPathsRequest)(nil),  // 77: snapws.v1.ListContendedPathsRequest
+	(*ListCheckpointsResponse)(nil),    // 78: snapws.v1.ListCheckpointsResponse
+	(*ListWorkspacesResponse)(nil),     // 79: snapws.v1.ListWorkspacesResponse
+	(*ReadLogResponse)(nil),            // 80: snapws.v1.ReadLogResponse
+	(*GenerationChanges)(nil),          // 81: snapws.v1.GenerationChanges
+	(*ReadPatchResponse)(nil),          // 82: snapws.v1.ReadPatchResponse
+	(*ListFilesResponse)(nil),          // 83: snapws.v1.ListFilesResponse
+	(*ReadFileResponse)(nil),           // 84: snapws.v1.ReadFileResponse
+	(*WorkspaceInfo)(nil),              // 85: snapws.v1.WorkspaceInfo
+	(*PurgeResponse)(nil),              // 86: snapws.v1.PurgeResponse
+	(*ListUsageResponse)(nil),          // 87: snapws.v1.ListUsageResponse
+	(*CollectResponse)(nil),            // 88: snapws.v1.CollectResponse
+	(*VerifyResponse)(nil),             // 89: snapws.v1.VerifyResponse
+	(*ClusterStatus)(nil),              // 90: snapws.v1.ClusterStatus
+	(*ListOpenMountsResponse)(nil),     // 91: snapws.v1.ListOpenMountsResponse
+	(*ListContendedPathsResponse)(nil), // 92: snapws.v1.ListContendedPathsResponse
 }
 var file_executor_proto_depIdxs = []int32{
-	3,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
-	3,  // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
-	8,  // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
-	54, // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
-	55, // 4: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
-	56, // 5: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
-	59, // 6: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
-	3,  // 7: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
+	4,  // 0: snapws.v1.CreateResponse.skipped:type_name -> snapws.v1.SkippedPath
+	4,  // 1: snapws.v1.CompareSourceResponse.skipped:type_name -> snapws.v1.SkippedPath
+	9,  // 2: snapws.v1.MountRequest.owner:type_name -> snapws.v1.Owner
+	55, // 3: snapws.v1.MountRequest.labels:type_name -> snapws.v1.MountRequest.LabelsEntry
+	56, // 4: snapws.v1.MountInfo.labels:type_name -> snapws.v1.MountInfo.LabelsEntry
+	57, // 5: snapws.v1.MountInfo.timings:type_name -> snapws.v1.MountInfo.TimingsEntry
+	60, // 6: snapws.v1.GetStatusResponse.changes:type_name -> snapws.v1.PathChange
+	4,  // 7: snapws.v1.GetStatusResponse.skipped:type_name -> snapws.v1.SkippedPath
 	0,  // 8: snapws.v1.CommitRequest.merge:type_name -> snapws.v1.MergeMode
-	3,  // 9: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
-	57, // 10: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
-	0,  // 11: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
-	3,  // 12: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
-	23, // 13: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
-	60, // 14: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	3,  // 15: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
-	58, // 16: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
-	60, // 17: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	61, // 18: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
-	30, // 19: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
-	10, // 20: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
-	59, // 21: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
-	62, // 22: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
-	51, // 23: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
-	4,  // 24: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
-	6,  // 25: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
-	9,  // 26: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
-	11, // 27: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
-	13, // 28: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
-	13, // 29: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
-	15, // 30: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
-	17, // 31: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
-	20, // 32: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
-	22, // 33: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
-	25, // 34: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
-	26, // 35: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
-	27, // 36: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
-	29, // 37: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
-	63, // 38: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	32, // 39: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
-	33, // 40: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
-	35, // 41: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
-	37, // 42: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
-	39, // 43: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
-	41, // 44: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
-	64, // 45: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	65, // 46: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	43, // 47: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
-	66, // 48: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
-	43, // 49: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
-	67, // 50: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
-	68, // 51: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
-	69, // 52: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
-	69, // 53: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
-	45, // 54: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
-	46, // 55: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
-	47, // 56: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
-	1,  // 57: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
-	19, // 58: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
-	70, // 59: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
-	71, // 60: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	48, // 61: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
-	72, // 62: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
-	49, // 63: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
-	1,  // 64: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
-	1,  // 65: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
-	73, // 66: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
-	74, // 67: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
-	53, // 68: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
-	75, // 69: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	76, // 70: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	5,  // 71: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
-	7,  // 72: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
-	10, // 73: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
-	12, // 74: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
-	14, // 75: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
-	14, // 76: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
-	16, // 77: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
-	18, // 78: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
-	21, // 79: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
-	24, // 80: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
-	24, // 81: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
-	10, // 82: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
-	28, // 83: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
-	31, // 84: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
-	77, // 85: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	60, // 86: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
-	34, // 87: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
-	36, // 88: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
-	38, // 89: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
-	40, // 90: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
-	42, // 91: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
-	78, // 92: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	79, // 93: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	44, // 94: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
-	80, // 95: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
-	81, // 96: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
-	82, // 97: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
-	83, // 98: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
-	14, // 99: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
-	5,  // 100: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
-	5,  // 101: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
-	2,  // 102: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
-	2,  // 103: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
-	84, // 104: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
-	84, // 105: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
-	85, // 106: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
-	86, // 107: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	62, // 108: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
-	62, // 109: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
-	50, // 110: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
-	2,  // 111: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
-	52, // 112: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
-	87, // 113: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
-	88, // 114: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
-	89, // 115: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
-	90, // 116: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	91, // 117: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	71, // [71:118] is the sub-list for method output_type
-	24, // [24:71] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	1,  // 9: snapws.v1.CommitRequest.replayed_changes:type_name -> snapws.v1.ReplayedChanges
+	4,  // 10: snapws.v1.CommitResponse.skipped:type_name -> snapws.v1.SkippedPath
+	58, // 11: snapws.v1.CommitResponse.timings:type_name -> snapws.v1.CommitResponse.TimingsEntry
+	0,  // 12: snapws.v1.RebaseRequest.merge:type_name -> snapws.v1.MergeMode
+	4,  // 13: snapws.v1.RebaseResponse.skipped:type_name -> snapws.v1.SkippedPath
+	24, // 14: snapws.v1.UnmountResponse.unreported_commit:type_name -> snapws.v1.UnreportedCommit
+	61, // 15: snapws.v1.CheckpointResponse.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	4,  // 16: snapws.v1.CheckpointResponse.skipped:type_name -> snapws.v1.SkippedPath
+	59, // 17: snapws.v1.MountCheckpoint.labels:type_name -> snapws.v1.MountCheckpoint.LabelsEntry
+	61, // 18: snapws.v1.MountCheckpoint.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	62, // 19: snapws.v1.MountCheckpoint.error:type_name -> snapws.v1.Error
+	31, // 20: snapws.v1.CheckpointMountsResponse.mounts:type_name -> snapws.v1.MountCheckpoint
+	11, // 21: snapws.v1.ListMountsResponse.mounts:type_name -> snapws.v1.MountInfo
+	60, // 22: snapws.v1.DiffResponse.changes:type_name -> snapws.v1.PathChange
+	63, // 23: snapws.v1.ConfigureRequest.rules:type_name -> snapws.v1.PathRules
+	52, // 24: snapws.v1.LocateResponse.executors:type_name -> snapws.v1.ExecutorLocation
+	5,  // 25: snapws.v1.ExecutorService.Create:input_type -> snapws.v1.CreateRequest
+	7,  // 26: snapws.v1.ExecutorService.CompareSource:input_type -> snapws.v1.CompareSourceRequest
+	10, // 27: snapws.v1.ExecutorService.Mount:input_type -> snapws.v1.MountRequest
+	12, // 28: snapws.v1.ExecutorService.GetStatus:input_type -> snapws.v1.GetStatusRequest
+	14, // 29: snapws.v1.ExecutorService.Commit:input_type -> snapws.v1.CommitRequest
+	14, // 30: snapws.v1.ExecutorService.CommitPaths:input_type -> snapws.v1.CommitRequest
+	16, // 31: snapws.v1.ExecutorService.AcknowledgeCommit:input_type -> snapws.v1.AcknowledgeCommitRequest
+	18, // 32: snapws.v1.ExecutorService.LookupCommit:input_type -> snapws.v1.LookupCommitRequest
+	21, // 33: snapws.v1.ExecutorService.Rebase:input_type -> snapws.v1.RebaseRequest
+	23, // 34: snapws.v1.ExecutorService.Unmount:input_type -> snapws.v1.UnmountRequest
+	26, // 35: snapws.v1.ExecutorService.CancelMount:input_type -> snapws.v1.CancelMountRequest
+	27, // 36: snapws.v1.ExecutorService.Renew:input_type -> snapws.v1.RenewRequest
+	28, // 37: snapws.v1.ExecutorService.Checkpoint:input_type -> snapws.v1.CheckpointRequest
+	30, // 38: snapws.v1.ExecutorService.CheckpointMounts:input_type -> snapws.v1.CheckpointMountsRequest
+	64, // 39: snapws.v1.ExecutorService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	33, // 40: snapws.v1.ExecutorService.DeleteCheckpoint:input_type -> snapws.v1.DeleteCheckpointRequest
+	34, // 41: snapws.v1.ExecutorService.ListMounts:input_type -> snapws.v1.ListMountsRequest
+	36, // 42: snapws.v1.ExecutorService.ListProtectedPaths:input_type -> snapws.v1.ListProtectedPathsRequest
+	38, // 43: snapws.v1.ExecutorService.SetDraining:input_type -> snapws.v1.SetDrainingRequest
+	40, // 44: snapws.v1.ExecutorService.HoldReservation:input_type -> snapws.v1.HoldReservationRequest
+	42, // 45: snapws.v1.ExecutorService.GetProgress:input_type -> snapws.v1.GetProgressRequest
+	65, // 46: snapws.v1.ExecutorService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	66, // 47: snapws.v1.ExecutorService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	44, // 48: snapws.v1.ExecutorService.Diff:input_type -> snapws.v1.DiffRequest
+	67, // 49: snapws.v1.ExecutorService.Watch:input_type -> snapws.v1.WatchRequest
+	44, // 50: snapws.v1.ExecutorService.ReadPatch:input_type -> snapws.v1.DiffRequest
+	68, // 51: snapws.v1.ExecutorService.ListFiles:input_type -> snapws.v1.ListFilesRequest
+	69, // 52: snapws.v1.ExecutorService.ReadFile:input_type -> snapws.v1.ReadFileRequest
+	70, // 53: snapws.v1.ExecutorService.Put:input_type -> snapws.v1.UploadRequest
+	70, // 54: snapws.v1.ExecutorService.CreateFromTar:input_type -> snapws.v1.UploadRequest
+	46, // 55: snapws.v1.ExecutorService.Fork:input_type -> snapws.v1.ForkRequest
+	47, // 56: snapws.v1.ExecutorService.Restore:input_type -> snapws.v1.RestoreRequest
+	48, // 57: snapws.v1.ExecutorService.Tag:input_type -> snapws.v1.TagRequest
+	2,  // 58: snapws.v1.ExecutorService.Delete:input_type -> snapws.v1.WorkspaceRequest
+	20, // 59: snapws.v1.ExecutorService.Undelete:input_type -> snapws.v1.UndeleteRequest
+	71, // 60: snapws.v1.ExecutorService.Purge:input_type -> snapws.v1.PurgeRequest
+	72, // 61: snapws.v1.ExecutorService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	49, // 62: snapws.v1.ExecutorService.Configure:input_type -> snapws.v1.ConfigureRequest
+	73, // 63: snapws.v1.ExecutorService.UpdateRules:input_type -> snapws.v1.UpdateRulesRequest
+	50, // 64: snapws.v1.ExecutorService.Export:input_type -> snapws.v1.ExportRequest
+	2,  // 65: snapws.v1.ExecutorService.Prefetch:input_type -> snapws.v1.WorkspaceRequest
+	2,  // 66: snapws.v1.ExecutorService.Locate:input_type -> snapws.v1.WorkspaceRequest
+	74, // 67: snapws.v1.ExecutorService.Collect:input_type -> snapws.v1.CollectRequest
+	75, // 68: snapws.v1.ExecutorService.Verify:input_type -> snapws.v1.VerifyRequest
+	54, // 69: snapws.v1.ExecutorService.GetClusterStatus:input_type -> snapws.v1.GetClusterStatusRequest
+	76, // 70: snapws.v1.ExecutorService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	77, // 71: snapws.v1.ExecutorService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	6,  // 72: snapws.v1.ExecutorService.Create:output_type -> snapws.v1.CreateResponse
+	8,  // 73: snapws.v1.ExecutorService.CompareSource:output_type -> snapws.v1.CompareSourceResponse
+	11, // 74: snapws.v1.ExecutorService.Mount:output_type -> snapws.v1.MountInfo
+	13, // 75: snapws.v1.ExecutorService.GetStatus:output_type -> snapws.v1.GetStatusResponse
+	15, // 76: snapws.v1.ExecutorService.Commit:output_type -> snapws.v1.CommitResponse
+	15, // 77: snapws.v1.ExecutorService.CommitPaths:output_type -> snapws.v1.CommitResponse
+	17, // 78: snapws.v1.ExecutorService.AcknowledgeCommit:output_type -> snapws.v1.AcknowledgeCommitResponse
+	19, // 79: snapws.v1.ExecutorService.LookupCommit:output_type -> snapws.v1.LookupCommitResponse
+	22, // 80: snapws.v1.ExecutorService.Rebase:output_type -> snapws.v1.RebaseResponse
+	25, // 81: snapws.v1.ExecutorService.Unmount:output_type -> snapws.v1.UnmountResponse
+	25, // 82: snapws.v1.ExecutorService.CancelMount:output_type -> snapws.v1.UnmountResponse
+	11, // 83: snapws.v1.ExecutorService.Renew:output_type -> snapws.v1.MountInfo
+	29, // 84: snapws.v1.ExecutorService.Checkpoint:output_type -> snapws.v1.CheckpointResponse
+	32, // 85: snapws.v1.ExecutorService.CheckpointMounts:output_type -> snapws.v1.CheckpointMountsResponse
+	78, // 86: snapws.v1.ExecutorService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	61, // 87: snapws.v1.ExecutorService.DeleteCheckpoint:output_type -> snapws.v1.CheckpointInfo
+	35, // 88: snapws.v1.ExecutorService.ListMounts:output_type -> snapws.v1.ListMountsResponse
+	37, // 89: snapws.v1.ExecutorService.ListProtectedPaths:output_type -> snapws.v1.ListProtectedPathsResponse
+	39, // 90: snapws.v1.ExecutorService.SetDraining:output_type -> snapws.v1.SetDrainingResponse
+	41, // 91: snapws.v1.ExecutorService.HoldReservation:output_type -> snapws.v1.HoldReservationResponse
+	43, // 92: snapws.v1.ExecutorService.GetProgress:output_type -> snapws.v1.Progress
+	79, // 93: snapws.v1.ExecutorService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	80, // 94: snapws.v1.ExecutorService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	45, // 95: snapws.v1.ExecutorService.Diff:output_type -> snapws.v1.DiffResponse
+	81, // 96: snapws.v1.ExecutorService.Watch:output_type -> snapws.v1.GenerationChanges
+	82, // 97: snapws.v1.ExecutorService.ReadPatch:output_type -> snapws.v1.ReadPatchResponse
+	83, // 98: snapws.v1.ExecutorService.ListFiles:output_type -> snapws.v1.ListFilesResponse
+	84, // 99: snapws.v1.ExecutorService.ReadFile:output_type -> snapws.v1.ReadFileResponse
+	15, // 100: snapws.v1.ExecutorService.Put:output_type -> snapws.v1.CommitResponse
+	6,  // 101: snapws.v1.ExecutorService.CreateFromTar:output_type -> snapws.v1.CreateResponse
+	6,  // 102: snapws.v1.ExecutorService.Fork:output_type -> snapws.v1.CreateResponse
+	3,  // 103: snapws.v1.ExecutorService.Restore:output_type -> snapws.v1.GenerationResponse
+	3,  // 104: snapws.v1.ExecutorService.Tag:output_type -> snapws.v1.GenerationResponse
+	85, // 105: snapws.v1.ExecutorService.Delete:output_type -> snapws.v1.WorkspaceInfo
+	85, // 106: snapws.v1.ExecutorService.Undelete:output_type -> snapws.v1.WorkspaceInfo
+	86, // 107: snapws.v1.ExecutorService.Purge:output_type -> snapws.v1.PurgeResponse
+	87, // 108: snapws.v1.ExecutorService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	63, // 109: snapws.v1.ExecutorService.Configure:output_type -> snapws.v1.PathRules
+	63, // 110: snapws.v1.ExecutorService.UpdateRules:output_type -> snapws.v1.PathRules
+	51, // 111: snapws.v1.ExecutorService.Export:output_type -> snapws.v1.ExportResponse
+	3,  // 112: snapws.v1.ExecutorService.Prefetch:output_type -> snapws.v1.GenerationResponse
+	53, // 113: snapws.v1.ExecutorService.Locate:output_type -> snapws.v1.LocateResponse
+	88, // 114: snapws.v1.ExecutorService.Collect:output_type -> snapws.v1.CollectResponse
+	89, // 115: snapws.v1.ExecutorService.Verify:output_type -> snapws.v1.VerifyResponse
+	90, // 116: snapws.v1.ExecutorService.GetClusterStatus:output_type -> snapws.v1.ClusterStatus
+	91, // 117: snapws.v1.ExecutorService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	92, // 118: snapws.v1.ExecutorService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	72, // [72:119] is the sub-list for method output_type
+	25, // [25:72] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_executor_proto_init() }
@@ -3962,7 +4029,7 @@ func file_executor_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_executor_proto_rawDesc), len(file_executor_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,

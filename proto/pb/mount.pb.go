@@ -366,7 +366,9 @@ type SavedPath struct {
 	// Identifies the mount's directory that had this path, so that a later one can be told from it. 0 stands for the base's.
 	DirectoryId uint64 `protobuf:"fixed64,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// A checkpoint has copied the path's uncommitted change: see CheckpointedChange.
-	ChangeSetId   []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
+	ChangeSetId []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
+	// Identifies the content that this change had when the mount resumed it.
+	ResumedDigest []byte `protobuf:"bytes,60,opt,name=resumed_digest,json=resumedDigest,proto3" json:"resumed_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *SavedPath) GetDirectoryId() uint64 {
 func (x *SavedPath) GetChangeSetId() []byte {
 	if x != nil {
 		return x.ChangeSetId
+	}
+	return nil
+}
+
+func (x *SavedPath) GetResumedDigest() []byte {
+	if x != nil {
+		return x.ResumedDigest
 	}
 	return nil
 }
@@ -720,7 +729,11 @@ type CommitOutcome struct {
 	// Only the previous release stored a refusal here.
 	Error *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
 	// The workspace that the commit was to create, if any.
-	ToFork        string `protobuf:"bytes,4,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
+	ToFork string `protobuf:"bytes,4,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
+	// Only for CommitState.superseding: the sorted digests of the replayed changes that a commit may skip.
+	SkippableDigests [][]byte `protobuf:"bytes,5,rep,name=skippable_digests,json=skippableDigests,proto3" json:"skippable_digests,omitempty"`
+	// Only for CommitState.superseding: a commit of the whole mount has skipped them, so they no longer count as unsaved work.
+	IsSkipped     bool `protobuf:"varint,6,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +796,20 @@ func (x *CommitOutcome) GetToFork() string {
 	return ""
 }
 
+func (x *CommitOutcome) GetSkippableDigests() [][]byte {
+	if x != nil {
+		return x.SkippableDigests
+	}
+	return nil
+}
+
+func (x *CommitOutcome) GetIsSkipped() bool {
+	if x != nil {
+		return x.IsSkipped
+	}
+	return false
+}
+
 // A commit that is not applied, and whose caller has acknowledged no answer.
 type OpenRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -790,9 +817,11 @@ type OpenRequest struct {
 	// The generation that its preconditions refer to.
 	ShownGeneration uint64 `protobuf:"varint,2,opt,name=shown_generation,json=shownGeneration,proto3" json:"shown_generation,omitempty"`
 	// The refusal of its last attempt, if that was a conflict.
-	Conflict      *Error `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Conflict *Error `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// Its request_key is that of an earlier request, so its changes can include work that the key does not name.
+	HasInheritedKey bool `protobuf:"varint,4,opt,name=has_inherited_key,json=hasInheritedKey,proto3" json:"has_inherited_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
@@ -844,6 +873,13 @@ func (x *OpenRequest) GetConflict() *Error {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *OpenRequest) GetHasInheritedKey() bool {
+	if x != nil {
+		return x.HasInheritedKey
+	}
+	return false
 }
 
 type CommitState struct {
@@ -1106,7 +1142,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcc\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf3\x02\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1118,7 +1154,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x04role\x18\v \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12$\n" +
 	"\x0ehas_local_time\x18\f \x01(\bR\fhasLocalTime\x12!\n" +
 	"\fdirectory_id\x18\r \x01(\x06R\vdirectoryId\x12\"\n" +
-	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\"\xec\x01\n" +
+	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12%\n" +
+	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\"\xec\x01\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
@@ -1148,17 +1185,21 @@ const file_mount_proto_rawDesc = "" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xa8\x01\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xf4\x01\n" +
 	"\rCommitOutcome\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x125\n" +
 	"\bresponse\x18\x02 \x01(\v2\x19.snapws.v1.CommitResponseR\bresponse\x12&\n" +
 	"\x05error\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\x05error\x12\x17\n" +
-	"\ato_fork\x18\x04 \x01(\tR\x06toFork\"\x9a\x01\n" +
+	"\ato_fork\x18\x04 \x01(\tR\x06toFork\x12+\n" +
+	"\x11skippable_digests\x18\x05 \x03(\fR\x10skippableDigests\x12\x1d\n" +
+	"\n" +
+	"is_skipped\x18\x06 \x01(\bR\tisSkipped\"\xc6\x01\n" +
 	"\vOpenRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
-	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\"\xcf\x03\n" +
+	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\x12*\n" +
+	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\"\xcf\x03\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +

@@ -100,7 +100,7 @@ func TestPlainCommitAfterALostReply(t *testing.T) {
 				require.Equal(w.t, []any{uint64(2), true}, []any{result.Generation, result.Replayed})
 				r.failCommit(plain, client.ErrAlreadyExists)
 				require.Len(w.t, w.readLog(), 2)
-				require.False(w.t, r.commit(client.CommitOptions{RequestID: "another"}).Replayed)
+				require.False(w.t, r.commit(saveReplayed).Replayed)
 				require.True(w.t, r.execute("echo 1 > later").commit(plain).Changed)
 			}
 		},
@@ -390,10 +390,10 @@ func TestReplayCoversOnlyItsOwnChanges(t *testing.T) {
 	r.execute("echo 2 > other").rebase(client.RebaseOptions{Theirs: []string{"progress"}})
 	require.True(t, r.execute("echo later >> progress").commit(plain).Changed)
 
-	// A commit that saves the covered paths with a new key ends the refusal.
+	// A commit that saves the covered paths ends the refusal.
 	r = w.mount(0, "echo again >> progress")
 	require.True(t, r.commit(step).Replayed)
-	r.commit(client.CommitOptions{RequestID: "anyway", Paths: step.Paths})
+	r.commit(client.CommitOptions{ReplayedChanges: client.ReplayedSave, Paths: step.Paths})
 	require.True(t, r.execute("echo last >> progress").commit(plain).Changed)
 
 	// A commit without changes takes the key of a job that its supervisor gives up.

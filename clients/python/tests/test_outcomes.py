@@ -156,6 +156,8 @@ def test_keyed_run_does_not_save_a_replayed_step(client, workspace):
         (mount.path / "output").write_text(mount.mount_id)
         client.commit(mount.path, request_id="step")
 
-    client.run(workspace, commit_step)
+    first = client.run(workspace, commit_step)
     with pytest.raises(snapws.AlreadyExistsError):
-        client.run(workspace, commit_step, commit={"request_id": "job"}, discard_on_failure=True)
+        client.run(workspace, commit_step, commit={"request_id": "job", "replayed_changes": "refuse"})
+    result = client.run(workspace, commit_step, commit={"request_id": "job"})
+    assert (result.changed, result.generation) == (False, first.generation)

@@ -42,3 +42,21 @@ def test_commit_after_a_fork_goes_to_the_workspace(client: snapws.Client, worksp
     (mount.path / "a").write_text("1")
     assert client.commit(mount.path, to_fork=f"{workspace}-fork").workspace == f"{workspace}-fork"
     assert client.commit(mount.path).workspace == workspace
+
+
+def test_replayed_step_is_saved_only_on_request(client: snapws.Client, workspace: str) -> None:
+    def append_step(mount: snapws.MountInfo) -> None:
+        with (mount.path / "ledger").open("a") as ledger:
+            ledger.write("charge\n")
+        client.commit(mount.path, request_id="step-1")
+        (mount.path / "result").write_text(mount.mount_id)
+
+    client.run(workspace, append_step)
+    result = client.run(workspace, append_step)
+    assert (result.changed, result.kept_path, [skipped.path for skipped in result.skipped]) == (True, None, ["ledger"])
+    with client.mount(workspace) as mount:
+        assert (mount.path / "ledger").read_text() == "charge\n"
+        append_step(mount.info)
+        with pytest.raises(snapws.AlreadyExistsError):
+            mount.commit(request_id="step-2")
+        assert mount.commit(replayed_changes="save").skipped == []

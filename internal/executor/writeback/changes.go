@@ -71,6 +71,7 @@ func (l *CommitState) ListChanges(ctx context.Context, capture *snapshot.Capture
 	if err != nil {
 		return nil, nil, err
 	}
+	changes, skipped = l.removeSkippedReplays(changes, skipped)
 	messages := make([]*pb.PathChange, 0, len(changes))
 	for change := range changes.all() {
 		messages = append(messages, manifest.NewPathChange([]byte(change.after.Path), change.before.Exists(), change.after.Exists()))

@@ -67,6 +67,9 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if c.changes, c.skipped, err = l.findSavableChanges(ctx, capture); err != nil {
 		return nil, err
 	}
+	if err := c.resolveReplayedChanges(ctx); err != nil {
+		return nil, err
+	}
 	c.gitGroups = c.findGitGroups()
 	c.addDivergedParents()
 	if err := c.planTimes(ctx); err != nil {
@@ -80,9 +83,6 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 		return nil, apierror.New(apierror.PermissionDenied,
 			"%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
 			l.record.GetDirectory(), c.changes[0].GetPath())
-	}
-	if err := c.checkNotSuperseded(ctx); err != nil {
-		return nil, err
 	}
 	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, c.addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err
@@ -289,7 +289,9 @@ func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitRe
 		return response, nil
 	}
 	savedPaths := slices.Collect(c.addDirectoryIDs(p.savedPaths))
-	return response, c.update(mountstore.Update{State: c.state, SavedPaths: savedPaths, RequestKey: key, Response: response}, mountstore.Synced)
+	state := c.newState()
+	state.Superseding = removeCoveredPaths(state.GetSuperseding(), func(path string) bool { _, isSaved := c.changes.find(path); return isSaved })
+	return response, c.update(mountstore.Update{State: state, SavedPaths: savedPaths, RequestKey: key, Response: response}, mountstore.Synced)
 }
 
 // lookUpRequest returns the result that storage recorded under the command's request key, or nil. A refusal is an error.

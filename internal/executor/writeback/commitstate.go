@@ -30,6 +30,7 @@ type savedPath struct {
 	hasLocalTime   bool
 	directoryID    snapshot.DirectoryID
 	changeSetID    string
+	resumedDigest  string
 }
 
 // CommitState is what one mount remembers between commits. The caller serializes its use.
@@ -112,7 +113,7 @@ func (l *CommitState) addSaved(messages []*pb.SavedPath) error {
 		l.saved[entry.Path] = savedPath{
 			baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged(),
 			hasLocalTime: message.GetHasLocalTime(), directoryID: snapshot.DirectoryID(message.GetDirectoryId()),
-			changeSetID: string(message.GetChangeSetId()),
+			changeSetID: string(message.GetChangeSetId()), resumedDigest: string(message.GetResumedDigest()),
 		}
 	}
 	if l.base == nil {

@@ -154,6 +154,7 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 	command := pending.GetCommand()
 	outcome := &pb.CommitOutcome{RequestKey: command.GetRequestKey(), ToFork: command.GetCreateWorkspace().GetName()}
 	update := mountstore.Update{State: l.newState(), RequestKey: command.GetRequestKey()}
+	var err error
 	switch {
 	case result.GetError() != nil:
 		// The next commit executes the request again after any other refusal, and after a conflict of times alone (see commitTimes).
@@ -169,7 +170,7 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 	case result.GetReplayed():
 		// Another request used the key first, so this mount's changes are still unsaved.
 		outcome.Response = l.newReplayedResponse(result)
-		update.State.Superseding = l.addSuperseding(outcome.Response)
+		update.State.Superseding, err = l.addSuperseding(outcome.Response)
 	default:
 		response := proto.CloneOf(pending.GetResponse())
 		if response.Changed = !result.GetOmissions().GetIsComplete(); response.Changed {
@@ -182,11 +183,10 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 		update.SavedPaths = applyResult(pending.GetSavedPaths(), result, response)
 		response.Skipped = append(response.Skipped, listYieldedTimes(result)...)
 		outcome.Response, update.Response = response, response
-		if len(l.state.GetOpenRequest().GetRequest().GetPaths()) == 0 {
-			update.State.Superseding = nil
-		} else {
-			update.State.Superseding = removeSavedPaths(update.State.GetSuperseding(), pending.GetSavedPaths())
-		}
+		update.State.Superseding, err = l.removeSavedPaths()
+	}
+	if err != nil {
+		return nil, l.newUnknownError(err)
 	}
 	if outcome.Response != nil {
 		update.State.OpenRequest, update.State.Unreported = nil, outcome

@@ -24,7 +24,7 @@ import (
 //   - A request with options is synced before its capture. While it is open, the next commit executes under its options, or reports its conflict.
 //   - Preconditions hold for the generation that the mount showed when they arrived, so after a rebase the request is refused.
 //   - The outcome of a replay or of a commit to a fork is the whole answer to the next commit.
-//   - After a replay of another mount's commit, only a commit with a new request key saves the changes that it covers (superseding.go).
+//   - After a replay of another mount's commit, no commit saves the changes that it covers unless it asks to (superseding.go).
 
 // Answer is the result of one call of Commit.
 type Answer struct {
@@ -48,16 +48,15 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 		isOpen := open != nil && open.GetRequest().GetRequestKey() == request.GetRequestKey()
 		return Answer{response, err, err == nil && isOpen}
 	}
-	earlier, lacksOptions := l.state.GetUnreported(), false
+	earlier, lacksOptions, ownKey := l.state.GetUnreported(), false, request.GetRequestKey()
 	if open != nil {
 		if err := l.checkOpenRequest(ctx, open, request); err != nil {
 			return Answer{nil, addEarlierOutcome(err, earlier), true}
 		}
 		merged := inheritOptions(request, open.GetRequest())
-		request, lacksOptions = merged, !hasConditionsOf(request, merged) ||
-			l.state.GetSuperseding() != nil && merged.GetRefusesReplayedChanges() != request.GetRefusesReplayedChanges()
+		request, lacksOptions = merged, !hasConditionsOf(request, merged)
 	}
-	if err := l.openRequest(request); err != nil {
+	if err := l.openRequest(request, request.GetRequestKey() != ownKey); err != nil {
 		if open != nil || earlier != nil {
 			return Answer{Err: l.newUnknownError(err)}
 		}
@@ -83,7 +82,7 @@ func (l *CommitState) Acknowledge() error {
 
 // storeClosed stores a state that has no open request. A plain commit that sent nothing needs no write, so it also ends on a full disk.
 func (l *CommitState) storeClosed(state *pb.CommitState) error {
-	if l.isRequestUnstored && state.Unreported == l.state.GetUnreported() && state.Superseding == l.state.GetSuperseding() {
+	if l.isRequestUnstored && state.Unreported == l.state.GetUnreported() {
 		l.state, l.isRequestUnstored = state, false
 		return nil
 	}
@@ -214,10 +213,8 @@ func inheritOptions(request, first *pb.CommitRequest) *pb.CommitRequest {
 	merged.Message, merged.Author = cmp.Or(request.GetMessage(), first.GetMessage()), cmp.Or(request.GetAuthor(), first.GetAuthor())
 	if slices.EqualFunc(request.GetPaths(), first.GetPaths(), slices.Equal) {
 		merged.Merge = cmp.Or(request.GetMerge(), first.GetMerge())
-	} else if request.GetRequestKey() == "" && first.GetRequestKey() != "" {
-		merged.RefusesReplayedChanges = true
+		merged.ReplayedChanges = cmp.Or(request.GetReplayedChanges(), first.GetReplayedChanges())
 	}
-	merged.RefusesReplayedChanges = merged.RefusesReplayedChanges || first.GetRefusesReplayedChanges()
 	merged.RequireHead = request.GetRequireHead() || first.GetRequireHead()
 	merged.RequireUnchanged = slices.Concat(request.GetRequireUnchanged(), first.GetRequireUnchanged())
 	slices.SortFunc(merged.RequireUnchanged, slices.Compare)
@@ -237,11 +234,14 @@ func describeRequest(request *pb.CommitRequest) string {
 }
 
 // openRequest makes request the open one. One without options is stored only with its pending commit, because a plain commit repeats it anyway.
-func (l *CommitState) openRequest(request *pb.CommitRequest) error {
+func (l *CommitState) openRequest(request *pb.CommitRequest, hasInheritedKey bool) error {
 	options := proto.CloneOf(request)
 	options.Directory, options.ReservationId, options.AcknowledgementId = nil, nil, ""
 	state := l.newState()
-	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: uint64(l.GetShownGeneration())}
+	if state.GetSuperseding() == nil {
+		options.ReplayedChanges = pb.ReplayedChanges_REPLAYED_CHANGES_REFUSE // It has no effect, and every run sets it.
+	}
+	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: uint64(l.GetShownGeneration()), HasInheritedKey: hasInheritedKey}
 	if proto.Size(options) == 0 {
 		l.state, l.isRequestUnstored = state, l.isRequestUnstored || l.state.GetOpenRequest() == nil
 		return nil
@@ -265,9 +265,6 @@ func (l *CommitState) closeRequest(request *pb.CommitRequest, response *pb.Commi
 		response = earlier.GetResponse()
 	} else {
 		needsAcknowledgement = false
-	}
-	if !response.GetReplayed() && len(request.GetPaths()) == 0 {
-		state.Superseding = nil
 	}
 	if err := l.storeClosed(state); err != nil {
 		return Answer{Err: l.newUnknownError(err)}

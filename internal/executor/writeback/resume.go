@@ -167,6 +167,7 @@ func (p *ResumePlan) Inherit(ctx context.Context, captureMount CaptureFunc) (err
 			}
 		}
 	}
+	markResumedChanges(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	state := &pb.CommitState{}
 	proto.Merge(state, description.GetState())
 	return l.update(mountstore.Update{State: state, SavedPaths: description.GetSavedPaths()}, mountstore.Deferred)

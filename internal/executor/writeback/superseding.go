@@ -2,35 +2,137 @@ package writeback
 
 import (
 	"context"
+	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// CommitState.superseding is the replayed result of another mount's commit. The skipped paths of its response are this mount's
-// changes that the result covers. It has none if they were more than a page, and then covers every change.
+// A change is replayed if the mount sent it with a request key that an earlier commit had used. Saving it would apply that work twice.
+//
+// CommitState.superseding records those changes: their paths are the skipped paths of its response. A record without paths,
+// which the previous release wrote for a large commit, covers every change.
+//
+// Invariants:
+//
+//   - Only a commit with REPLAYED_CHANGES_SAVE saves a covered path.
+//   - A path stays covered until a commit or a rebase finds it without a change, or it is saved.
+//   - A change is skipped only if it is exactly what was replayed, and no other change depends on it. So no new work is left out.
 
-// addSuperseding returns the superseding outcome after the pending commit got the replayed response.
-func (l *CommitState) addSuperseding(response *pb.CommitResponse) *pb.CommitOutcome {
-	pending, previous := l.state.GetPending(), l.state.GetSuperseding()
-	if pending.GetIsTimeOnly() {
-		return previous
+const (
+	reasonReplayed = "a change of a replayed commit"
+	// changeDigestBytes is the length of the result of computeChangeDigest.
+	changeDigestBytes = 16
+)
+
+// computeChangeDigest identifies the path and the content of entry.
+func computeChangeDigest(entry manifest.Entry) string {
+	hash := chunk.ComputeHash(fmt.Appendf(nil, "%q %d %d %d %q %x", entry.Path, entry.Kind, entry.Mode, entry.Size, entry.Target, entry.Chunks))
+	return string(hash[:changeDigestBytes])
+}
+
+func listCoveredPaths(outcome *pb.CommitOutcome) map[string]bool {
+	isCovered := map[string]bool{}
+	for _, covered := range outcome.GetResponse().GetSkipped() {
+		isCovered[string(covered.GetPath())] = true
 	}
-	outcome := &pb.CommitOutcome{RequestKey: pending.GetCommand().GetRequestKey(), Response: &pb.CommitResponse{Generation: response.GetGeneration()}}
-	covered := slices.Clone(previous.GetResponse().GetSkipped())
-	if pending.GetPageCount() > 0 || previous != nil && (len(covered) == 0 || len(covered) > pendingPageLength) {
-		return outcome
+	return isCovered
+}
+
+// replaceCoveredPaths returns outcome with paths in place of its own, or nil if there are none.
+func replaceCoveredPaths(outcome *pb.CommitOutcome, paths []string) *pb.CommitOutcome {
+	if len(paths) == 0 {
+		return nil
 	}
-	for _, saved := range pending.GetSavedPaths() {
-		if !saved.GetIsTimeOnly() {
-			covered = append(covered, &pb.SkippedPath{Path: saved.GetEntry().GetPath()})
+	replaced := &pb.CommitOutcome{
+		RequestKey: outcome.GetRequestKey(), Response: &pb.CommitResponse{Generation: outcome.GetResponse().GetGeneration()},
+		SkippableDigests: outcome.GetSkippableDigests(), IsSkipped: outcome.GetIsSkipped(),
+	}
+	for _, path := range paths {
+		replaced.Response.Skipped = append(replaced.Response.Skipped, &pb.SkippedPath{Path: []byte(path)})
+	}
+	return replaced
+}
+
+// removeCoveredPaths returns outcome, which may be nil, without some paths. An outcome that covers every change stays as it is.
+func removeCoveredPaths(outcome *pb.CommitOutcome, isRemoved func(path string) bool) *pb.CommitOutcome {
+	paths := sortKeys(listCoveredPaths(outcome))
+	if remaining := slices.DeleteFunc(slices.Clone(paths), isRemoved); len(remaining) < len(paths) {
+		return replaceCoveredPaths(outcome, remaining)
+	}
+	return outcome
+}
+
+// forEachPendingChange visits the entries of the pending commit that change content.
+func (l *CommitState) forEachPendingChange(visit func(manifest.Entry)) error {
+	pending := l.state.GetPending()
+	for index := range pending.GetPageCount() + 1 {
+		page, err := pending.GetSavedPaths(), error(nil)
+		if index < pending.GetPageCount() {
+			if page, err = l.store.GetPendingPage(l.mountID, index); err != nil {
+				return err
+			}
+		}
+		for _, saved := range page {
+			entry, err := manifest.FromProto(saved.GetEntry())
+			if err != nil {
+				return err
+			} else if !saved.GetIsTimeOnly() {
+				visit(entry)
+			}
 		}
 	}
-	outcome.Response.Skipped = covered
-	return outcome
+	return nil
+}
+
+// addSuperseding returns the superseding outcome after the pending commit got the replayed response.
+func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOutcome, error) {
+	previous := l.state.GetSuperseding()
+	isCovered, hasNewChange := listCoveredPaths(previous), false
+	if previous != nil && len(isCovered) == 0 {
+		return previous, nil
+	}
+	outcome := &pb.CommitOutcome{
+		RequestKey: l.state.GetPending().GetCommand().GetRequestKey(), Response: response, SkippableDigests: slices.Clone(previous.GetSkippableDigests()),
+	}
+	// A resumed mount can repeat the last commit of its original.
+	isOwnCommit := response.GetChanged() && response.GetGeneration() == l.state.GetLastGeneration()
+	// Skipping a change relies on the first commit having saved the same work.
+	isSameWork := response.GetChanged() && !l.state.GetOpenRequest().GetHasInheritedKey()
+	err := l.forEachPendingChange(func(entry manifest.Entry) {
+		saved, digest := l.saved[entry.Path], computeChangeDigest(entry)
+		if isOwnCommit && (digest == saved.resumedDigest || entry.Kind == manifest.Directory || l.savedTree.Get(entry.Path).Kind == manifest.Directory) {
+			return // The original made this change after that commit, or it concerns a directory, which nothing can double.
+		}
+		isCovered[entry.Path], hasNewChange = true, true
+		// A checkpointed change can hold other work than that of this key, as can a path that the mount's own commit lacks.
+		if isSameWork && saved.changeSetID == "" && (!isOwnCommit || uint64(saved.baseGeneration) == response.GetGeneration()) {
+			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(digest))
+		}
+	})
+	if !hasNewChange {
+		return previous, err
+	}
+	slices.SortFunc(outcome.SkippableDigests, slices.Compare)
+	outcome.SkippableDigests = slices.CompactFunc(outcome.SkippableDigests, slices.Equal)
+	return replaceCoveredPaths(outcome, sortKeys(isCovered)), err
+}
+
+// removeSavedPaths returns the superseding outcome without the paths of the pending commit, which storage has accepted.
+func (l *CommitState) removeSavedPaths() (*pb.CommitOutcome, error) {
+	if l.state.GetSuperseding() == nil {
+		return nil, nil
+	}
+	isSaved := map[string]bool{}
+	err := l.forEachPendingChange(func(entry manifest.Entry) { isSaved[entry.Path] = true })
+	return removeCoveredPaths(l.state.GetSuperseding(), func(path string) bool { return isSaved[path] }), err
 }
 
 // narrowSuperseding returns outcome, which may be nil, without the paths whose changes a rebase has dropped.
@@ -50,55 +152,108 @@ func (l *CommitState) NarrowSuperseding(plan *LivePlan) error {
 	if l.state.GetSuperseding() == nil {
 		return nil
 	}
-	state, head := l.newState(), plan.head.Tree()
+	head := plan.head.Tree()
 	isTimeOnly := func(entry manifest.Entry) bool { return entry.HasSameContent(head.Get(entry.Path)) }
-	state.Superseding = narrowSuperseding(state.Superseding, slices.DeleteFunc(slices.Clone(plan.Changes), isTimeOnly))
+	return l.storeSuperseding(narrowSuperseding(l.state.GetSuperseding(), slices.DeleteFunc(slices.Clone(plan.Changes), isTimeOnly)))
+}
+
+func (l *CommitState) storeSuperseding(outcome *pb.CommitOutcome) error {
+	if outcome == l.state.GetSuperseding() {
+		return nil
+	}
+	state := l.newState()
+	state.Superseding = outcome
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 
-// removeSavedPaths returns outcome, which may be nil, without the paths that an accepted commit has saved.
-func removeSavedPaths(outcome *pb.CommitOutcome, savedPaths []*pb.SavedPath) *pb.CommitOutcome {
-	if outcome == nil {
-		return nil
-	}
-	isSaved := map[string]bool{}
-	for _, saved := range savedPaths {
-		isSaved[string(saved.GetEntry().GetPath())] = !saved.GetIsTimeOnly()
-	}
-	return removeCoveredPaths(outcome, func(path string) bool { return isSaved[path] })
-}
-
-// removeCoveredPaths returns nil if no path remains. An outcome that covers every change stays as it is.
-func removeCoveredPaths(outcome *pb.CommitOutcome, isRemoved func(path string) bool) *pb.CommitOutcome {
-	if len(outcome.GetResponse().GetSkipped()) == 0 {
-		return outcome
-	}
-	covered := slices.DeleteFunc(slices.Clone(outcome.GetResponse().GetSkipped()), func(path *pb.SkippedPath) bool { return isRemoved(string(path.GetPath())) })
-	if len(covered) == 0 {
-		return nil
-	}
-	response := &pb.CommitResponse{Generation: outcome.GetResponse().GetGeneration(), Skipped: covered}
-	return &pb.CommitOutcome{RequestKey: outcome.GetRequestKey(), Response: response}
-}
-
-// checkNotSuperseded refuses a commit that has a change which another mount's commit covers, unless its request key permits that.
-func (c *commit) checkNotSuperseded(ctx context.Context) error {
-	outcome, key := c.state.GetSuperseding(), c.request.GetRequestKey()
-	if outcome == nil || key != "" && !c.request.GetRefusesReplayedChanges() || len(c.changes) == 0 {
-		return nil
-	}
-	path, covered := "", outcome.GetResponse().GetSkipped()
-	if len(covered) > 0 {
-		index := slices.IndexFunc(covered, func(path *pb.SkippedPath) bool {
-			_, isChanged := c.changes.find(string(path.GetPath()))
-			return isChanged
-		})
-		if index < 0 {
-			return nil
+// splitReplayedChanges divides changes into new work and replayed changes. mixedPath is a replayed change that cannot be skipped, or "".
+func (l *CommitState) splitReplayedChanges(changes changeList) (others, replayed changeList, mixedPath string) {
+	outcome := l.state.GetSuperseding()
+	isCovered, isParent, isOtherGroup := listCoveredPaths(outcome), map[string]bool{}, map[string]bool{}
+	isOther := func(path string) bool { return len(isCovered) > 0 && !isCovered[path] }
+	for c := range changes.all() {
+		if !isOther(c.after.Path) {
+			continue
 		}
-		path = string(covered[index].GetPath())
+		for ancestor := range manifest.Ancestors(c.after.Path) {
+			isParent[ancestor] = true
+		}
+		if c.group != nil {
+			isOtherGroup[c.group.GetKey()] = true
+		}
 	}
-	if key != "" {
+	// isRemovedByOther has the directories that new work deletes or replaces. They precede their descendants.
+	isRemovedByOther := map[string]bool{}
+	for _, listed := range changes {
+		c, path := listed.expand(), listed.GetPath()
+		if isOther(path) || isParent[path] && c.after.Kind == manifest.Directory {
+			if others = append(others, listed); c.before.Kind == manifest.Directory && c.after.Kind != manifest.Directory {
+				isRemovedByOther[path] = true
+			}
+			continue
+		}
+		replayed = append(replayed, listed)
+		_, isSkippable := slices.BinarySearchFunc(outcome.GetSkippableDigests(), []byte(computeChangeDigest(c.after)), slices.Compare)
+		isNeeded := isBelowAny(path, isRemovedByOther) || c.group != nil && isOtherGroup[c.group.GetKey()]
+		if mixedPath == "" && (!isSkippable || isNeeded) {
+			mixedPath = path
+		}
+	}
+	return others, replayed, mixedPath
+}
+
+func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeList) []*pb.SkippedPath {
+	for _, listed := range replayed {
+		skipped = append(skipped, &pb.SkippedPath{Path: []byte(listed.GetPath()), Reason: reasonReplayed})
+	}
+	return skipped
+}
+
+// removeSkippedReplays moves the replayed changes that a commit has skipped from changes to skipped.
+func (l *CommitState) removeSkippedReplays(changes changeList, skipped []*pb.SkippedPath) (changeList, []*pb.SkippedPath) {
+	if l.state.GetSuperseding().GetIsSkipped() {
+		if others, replayed, mixedPath := l.splitReplayedChanges(changes); mixedPath == "" {
+			return others, addReplayedPaths(skipped, replayed)
+		}
+	}
+	return changes, skipped
+}
+
+// removeUndoneChanges stops covering the paths that capture selects, and that are not among its changes.
+func (l *CommitState) removeUndoneChanges(capture *snapshot.Capture, changes changeList) error {
+	outcome := l.state.GetSuperseding()
+	if len(outcome.GetResponse().GetSkipped()) == 0 && capture.Selection == nil {
+		return l.storeSuperseding(replaceCoveredPaths(outcome, slices.Collect(convertAll(slices.Values(changes), listedChange.GetPath))))
+	}
+	return l.storeSuperseding(removeCoveredPaths(outcome, func(path string) bool {
+		_, isChanged := changes.find(path)
+		return !isChanged && isSelected(capture, path)
+	}))
+}
+
+// resolveReplayedChanges keeps the replayed changes in c.changes, skips them, or refuses the commit, as the request says.
+func (c *commit) resolveReplayedChanges(ctx context.Context) error {
+	if c.state.GetSuperseding() == nil {
+		return nil
+	}
+	mode := c.request.GetReplayedChanges()
+	if err := c.removeUndoneChanges(c.capture, c.changes); err != nil || c.state.GetSuperseding() == nil || mode == pb.ReplayedChanges_REPLAYED_CHANGES_SAVE {
+		return err
+	}
+	outcome := c.state.GetSuperseding()
+	others, replayed, mixedPath := c.splitReplayedChanges(c.changes)
+	if len(replayed) == 0 {
+		return nil
+	}
+	if mixedPath == "" && (mode == pb.ReplayedChanges_REPLAYED_CHANGES_SKIP || outcome.GetIsSkipped()) {
+		c.changes, c.skipped = others, addReplayedPaths(c.skipped, replayed)
+		if c.capture.Selection == nil && !outcome.GetIsSkipped() {
+			outcome = proto.CloneOf(outcome)
+			outcome.IsSkipped = true
+		}
+		return c.storeSuperseding(outcome)
+	}
+	if key := c.request.GetRequestKey(); key != "" {
 		// Storage replays the result of a used key, so this commit saves nothing.
 		if result, err := c.lookUpRequest(ctx, newCommitLookup(c.workspaceID.Bytes(), key, c.requestDescription)); result != nil {
 			return nil
@@ -106,12 +261,21 @@ func (c *commit) checkNotSuperseded(ctx context.Context) error {
 			return err
 		}
 	}
-	if len(covered) == 0 {
-		return apierror.New(apierror.AlreadyExists, "over %d changes in %q were sent with request ID %q, which another mount had used (generation %d), "+
-			"so any change may repeat that work. Save the changes anyway with `snapws commit` and a new --request-id",
-			pendingPageLength, c.record.GetDirectory(), outcome.GetRequestKey(), outcome.GetResponse().GetGeneration())
+	path, advice := replayed[0].GetPath(), "Leave the replayed changes out with --replayed-changes=skip"
+	if mixedPath != "" {
+		path, advice = mixedPath, "It cannot be skipped, because new work may be part of it or depend on it. Undo it, commit other paths with --path"
 	}
-	return apierror.New(apierror.AlreadyExists, "the change of %q in %q was sent with request ID %q, which another mount had used (generation %d), "+
-		"so it may repeat that work. Undo it, commit other paths with --path, or save it anyway with `snapws commit` and a new --request-id",
-		path, c.record.GetDirectory(), outcome.GetRequestKey(), outcome.GetResponse().GetGeneration())
+	return apierror.New(apierror.AlreadyExists, "a change of %q in %q was sent with a request ID that an earlier commit had used (last %q, generation %d), "+
+		"so it may repeat that work. %s, or save them all with `snapws commit --replayed-changes=save`",
+		path, c.record.GetDirectory(), outcome.GetRequestKey(), outcome.GetResponse().GetGeneration(), advice)
+}
+
+// markResumedChanges records in savedPaths the content that each checkpointed change has among changes.
+func markResumedChanges(savedPaths []*pb.SavedPath, base manifest.Tree, changes []manifest.Entry) {
+	tree := base.Apply(changes)
+	for _, saved := range savedPaths {
+		if len(saved.GetChangeSetId()) > 0 {
+			saved.ResumedDigest = []byte(computeChangeDigest(tree.Get(string(saved.GetEntry().GetPath()))))
+		}
+	}
 }

@@ -36,6 +36,7 @@ from .errors import (
 )
 
 MergeMode: TypeAlias = Literal["text", "union"]
+ReplayedChanges: TypeAlias = Literal["refuse", "skip", "save"]
 Expiry: TypeAlias = Literal["checkpoint", "discard"]
 _MERGE_MODES = {None: "MERGE_MODE_NONE", "text": "MERGE_MODE_TEXT", "union": "MERGE_MODE_UNION"}
 DEFAULT_TTL = timedelta(hours=1)
@@ -333,6 +334,7 @@ def commit(
     request_id: str = "",
     reservation: Reservation | None = None,
     provisional: bool = False,
+    replayed_changes: ReplayedChanges = "refuse",
     refuses_replayed_changes: bool = False,
 ) -> Operation[results.CommitResult]:
     """Save the mount's changes as a new generation. After any error the mount keeps them.
@@ -340,9 +342,14 @@ def commit(
     After OutcomeUnknownError, repeat the call with the same arguments.
     paths limits the commit to the changes at or below them, with the directories and atomic groups that they need.
     reservation is the one that the commit uses. provisional keeps a refusal from becoming
-    the result of request_id, for a caller that will run again. With refuses_replayed_changes,
-    request_id does not permit saving the changes that a replayed commit left unsaved.
+    the result of request_id, for a caller that will run again. replayed_changes says what to do with the changes
+    that a replayed commit of the mount left unsaved: "refuse" raises AlreadyExistsError, and "skip" lists them
+    under skipped. refuses_replayed_changes overrides "save".
     """
+    if replayed_changes not in get_args(ReplayedChanges):
+        raise InvalidArgumentError(f"replayed_changes is {replayed_changes!r}, expected 'refuse', 'skip' or 'save'")
+    if refuses_replayed_changes and replayed_changes == "save":
+        replayed_changes = "refuse"
     request = {
         "directory": _encode_directory(directory),
         "message": message,
@@ -354,10 +361,12 @@ def commit(
         "toFork": to_fork,
         "reservationId": reservation.reservation_id if reservation else "",
         "provisional": provisional,
-        "refusesReplayedChanges": refuses_replayed_changes,
+        "refusesReplayedChanges": bool(request_id) and replayed_changes != "save",
         "requestKey": request_id,
         "acknowledgementId": os.urandom(16).hex(),
     }
+    if replayed_changes != "refuse":
+        request["replayedChanges"] = f"REPLAYED_CHANGES_{replayed_changes.upper()}"
     if paths is not None:
         request["paths"] = _encode_paths(paths)
         if not request["paths"]:

@@ -43,6 +43,8 @@ class CommitOptions(TypedDict, total=False):
     allow_open_files: bool
     to_fork: str
     request_id: str
+    replayed_changes: operations.ReplayedChanges
+    """The default is "skip"."""
 
 
 def run(
@@ -241,18 +243,21 @@ class _Run:
     def _commit(self, mount: MountInfo, reservation: Reservation | None, is_last: bool) -> Operation[CommitResult]:
         if self._mount_options.get("read_only"):
             return CommitResult(self._workspace, mount.generation, False, 0, [], False)
-        options = self._commit_options
+        options = self._commit_options.copy()
+
+        def send_once() -> Operation[CommitResult]:
+            commit = operations.commit(mount.path, reservation=reservation, provisional=not is_last, **options)
+            return _restart_timeout(commit)
 
         def send_commit() -> Operation[CommitResult]:
-            return _restart_timeout(
-                operations.commit(
-                    mount.path,
-                    reservation=reservation,
-                    provisional=not is_last,
-                    refuses_replayed_changes=bool(options.get("request_id")),
-                    **options,
-                )
-            )
+            try:
+                return (yield from send_once())
+            except errors.AlreadyExistsError:
+                if options.get("to_fork") or "replayed_changes" in options:
+                    raise
+            # It is sent only when needed, because an executor of the previous release refuses this option.
+            options["replayed_changes"] = "skip"
+            return (yield from send_once())
 
         # The first call can get the answer to an earlier request, which a checkpoint or the work itself has left.
         try:
