@@ -153,9 +153,11 @@ snapws cluster issue --dir ca --role storage --zone a --address 10.0.1.11:7400 s
 			}
 			nextStep := "Copy each directory to its executor, and start it."
 			if role == identity.Storage {
-				if authority, err = provision.RegisterMember(flags.directory, &pb.Member{Name: names[0], Zone: zone, Address: address}); err != nil {
+				member := &pb.Member{Name: names[0], Zone: zone, Address: address}
+				if authority, err = provision.RegisterMember(flags.directory, member); err != nil {
 					return err
 				}
+				subjects[0].NodeID = member.GetId()
 				nextStep = "Copy the directory to the node, start it without bootstrapping, and run 'snapws cluster add'."
 			}
 			return a.issueIdentities(authority, subjects, flags.validity, nextStep)

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -21,7 +22,7 @@ func (s *service) AddMember(ctx context.Context, request *pb.AddMemberRequest) (
 	if err := checkAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.replica.client.GetDenylist().Check(request.GetMember().GetName()); err != nil {
+	if err := s.replica.client.GetDenylist().Check(identity.Subject{Name: request.GetMember().GetName(), NodeID: request.GetMember().GetId()}); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%s; issue an identity with a new name", apierror.From(err).Message)
 	}
 	return s.members.AddMember(ctx, request)
@@ -31,7 +32,9 @@ func (s *service) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 	if err := checkAdministrator(ctx); err != nil {
 		return nil, err
 	}
-	if sender := transport.GetPeer(ctx).Name; sender != request.GetName() {
+	// A removed node may ask whether its removal is complete, but not remove a later member of its name.
+	isMember := slices.ContainsFunc(s.replica.GetMembership().GetMembers(), func(member *pb.Member) bool { return member.GetName() == request.GetName() })
+	if sender := transport.GetPeer(ctx); sender.Name != request.GetName() || isMember {
 		if err := s.replica.client.GetDenylist().Check(sender); err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -83,6 +84,9 @@ func (a *Authority) Issue(nodeDirectory string, subject Subject, validity time.D
 		DNSNames:    []string{subject.Role.getServerName()},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if subject.NodeID != 0 {
+		template.Subject.SerialNumber = strconv.FormatUint(subject.NodeID, 10)
 	}
 	if err := writeKeyPair(filepath.Join(nodeDirectory, nodeFileName), template, &a.certificate, validity); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -45,12 +46,20 @@ type Subject struct {
 	Name string
 	Role Role
 	Zone string
+	// NodeID tells apart the storage nodes that have had one name. It is 0 for an executor, a founding member and a certificate of an earlier release.
+	NodeID uint64 `json:",omitempty"`
+}
+
+// GetQualifiedName returns the form in which a revocation names only the holder of name that has nodeID. No valid name contains "#".
+func GetQualifiedName(name string, nodeID uint64) string {
+	return name + "#" + strconv.FormatUint(nodeID, 10)
 }
 
 // GetSubject returns the holder of a verified certificate.
 func GetSubject(certificate *x509.Certificate) Subject {
 	name := certificate.Subject
-	return Subject{Name: name.CommonName, Role: Role(getFirst(name.OrganizationalUnit)), Zone: getFirst(name.Locality)}
+	nodeID, _ := strconv.ParseUint(name.SerialNumber, 10, 64) // It is 0 if the attribute is absent.
+	return Subject{Name: name.CommonName, Role: Role(getFirst(name.OrganizationalUnit)), Zone: getFirst(name.Locality), NodeID: nodeID}
 }
 
 func getFirst(values []string) string {

@@ -7,9 +7,10 @@ import (
 	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 )
 
-// Denylist holds the names of revoked identities. It only grows, and its zero value is empty.
+// Denylist holds the names of revoked identities, plain or in the form of identity.GetQualifiedName. It only grows, and its zero value is empty.
 type Denylist struct {
 	// byName maps the name of each peer and of each revoked identity to its *peerAccess.
 	byName sync.Map
@@ -38,10 +39,17 @@ func (d *Denylist) Add(names ...string) {
 	}
 }
 
-// Check fails with permission_denied if name is revoked.
-func (d *Denylist) Check(name string) error {
-	if d.getAccess(name).ctx.Err() != nil {
-		return apierror.New(apierror.PermissionDenied, "the identity %q is revoked", name)
+// listAccess returns the records that can revoke subject.
+func (d *Denylist) listAccess(subject identity.Subject) [2]*peerAccess {
+	return [2]*peerAccess{d.getAccess(subject.Name), d.getAccess(identity.GetQualifiedName(subject.Name, subject.NodeID))}
+}
+
+// Check fails with permission_denied if subject is revoked.
+func (d *Denylist) Check(subject identity.Subject) error {
+	for _, access := range d.listAccess(subject) {
+		if access.ctx.Err() != nil {
+			return apierror.New(apierror.PermissionDenied, "the identity %q is revoked", subject.Name)
+		}
 	}
 	return nil
 }
@@ -49,13 +57,15 @@ func (d *Denylist) Check(name string) error {
 // Wrap keeps revoked identities from next, which is part of Serve's handler.
 func (d *Denylist) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		name := GetPeer(request.Context()).Name
-		if err := d.Check(name); err != nil {
+		peer := GetPeer(request.Context())
+		if err := d.Check(peer); err != nil {
 			WriteError(writer, request, err)
 			return
 		}
 		connection := request.Context().Value(connectionKey{}).(net.Conn)
-		defer context.AfterFunc(d.getAccess(name).ctx, func() { _ = connection.Close() })()
+		for _, access := range d.listAccess(peer) {
+			defer context.AfterFunc(access.ctx, func() { _ = connection.Close() })()
+		}
 		next.ServeHTTP(writer, request)
 	})
 }

@@ -6,13 +6,15 @@ import (
 	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// An identity is revoked by name, for good. The keys include the cluster's ID, because
-// a cluster that is restored from a backup has another CA, whose names are other identities.
+// An identity is revoked by name, for good. Since version 3 a removed member is revoked by its qualified name instead, so that
+// another node can take its name. Only the transport enforces that. The keys include the cluster's ID, because a cluster that is restored
+// from a backup has another CA, whose names are other identities.
 
 func makeRevocationKey(clusterID, name string) []byte {
 	return makeKey(tableRevocation, []byte(clusterID), separator, []byte(name))
@@ -66,13 +68,23 @@ func (t *transaction) revokeRemovedMembers() {
 		return
 	}
 	key, names := makeKey(tableMemberNames, []byte(t.membership.GetClusterId())), t.listMemberNames()
-	previous, current := t.get(key), []byte(strings.Join(names, " "))
+	entries := slices.Clone(names)
+	if t.isActive(format.StateVersion3) {
+		for index, member := range t.membership.GetMembers() {
+			entries[index] = identity.GetQualifiedName(member.Name, member.Id)
+		}
+	}
+	previous, current := t.get(key), []byte(strings.Join(entries, " "))
 	if bytes.Equal(previous, current) {
 		return
 	}
-	for name := range strings.FieldsSeq(string(previous)) {
-		if !slices.Contains(names, name) {
-			t.addRevocation(name)
+	for entry := range strings.FieldsSeq(string(previous)) {
+		if slices.Contains(names, entry) || slices.Contains(entries, entry) {
+			continue
+		}
+		t.addRevocation(entry)
+		if name, _, isQualified := strings.Cut(entry, "#"); isQualified && t.isActive(format.StateVersion3) {
+			t.addRevocation(identity.GetQualifiedName(name, 0)) // Its certificate may lack the node ID.
 		}
 	}
 	t.set(key, current)

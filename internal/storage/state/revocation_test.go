@@ -8,6 +8,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -51,9 +52,23 @@ func TestRemovedMemberIsRevokedOnlyInItsOwnCluster(t *testing.T) {
 	c.Advance(time.Second)
 	c.Membership.Members = c.Membership.Members[:2]
 	c.Advance(time.Second)
-	require.Equal(t, []string{"third"}, listRevokedNames(t, c))
+	require.Equal(t, []string{"third#0", "third#3"}, listRevokedNames(t, c))
 
 	c.Membership.ClusterId, c.Membership.Members = "restored", c.Membership.Members[:1]
 	c.Advance(time.Second)
 	require.Empty(t, listRevokedNames(t, c))
+}
+
+func TestVersion2RevokesTheNameOfARemovedMember(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	for index, member := range c.Membership.Members {
+		member.Name = []string{"first", "second", "third"}[index]
+	}
+	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{1, 2, 3}, DigestKey: statetest.DigestKey[:]}))
+	c.Advance(time.Second)
+	c.Membership.Members = c.Membership.Members[:2]
+	c.Advance(time.Second)
+	c.RaiseFormatVersion()
+	c.Advance(time.Second)
+	require.Equal(t, []string{"third"}, listRevokedNames(t, c))
 }
