@@ -6,4 +6,5 @@
 - **Fix:** Records have a checksum. One of the first release must have only known keys and well-formed names, and every record's log index must equal that of its pages.
 - **Cost:** A record that was edited or reformatted is refused.
 - **Tests:** `TestEveryFlippedBitOfARecordIsRefused`, `TestDamagedRecordOfTheFirstReleaseDoesNotRestore`.
-- **Open:** A flipped `format_version` in a record without a checksum passes for a newer format, and stops `backup list` and `backup create`.
+- **A flipped `format_version`** in a record without a checksum passed for a newer format, and stopped `backup list` and `backup create`. Only version 1 may now lack a checksum,
+  so such a record counts as damaged. `TestFlippedVersionOfARecordWithoutAChecksumIsDamage` shows it.

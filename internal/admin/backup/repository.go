@@ -109,10 +109,12 @@ func parseRecord(name string, data []byte) (*pb.BackupRecord, error) {
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, record); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: %w", name, errDamagedRecord, err)
 	}
-	if record.GetFormatVersion() == 0 {
-		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: it has no format version", name, errDamagedRecord)
-	}
 	checksum := record.GetChecksum()
+	// Only the first release wrote records without a checksum, so every later format must keep that field.
+	if version := record.GetFormatVersion(); version == 0 || checksum == "" && version != 1 {
+		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: no release writes format version %d with checksum %q",
+			name, errDamagedRecord, version, checksum)
+	}
 	if checksum != "" && chunk.ComputeHash(bytes.Replace(data, []byte(checksum), []byte(zeroChecksum), 1)).String() != checksum {
 		return nil, apierror.New(apierror.InvalidArgument, "backup %q: %w: it does not match its checksum", name, errDamagedRecord)
 	}

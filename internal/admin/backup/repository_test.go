@@ -119,3 +119,23 @@ func TestPruneDeletesTheTemporaryFileOfAKilledBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"packs/" + filepath.Base(unfinished.Name())}, before.listObsolete(&pb.BackupRecord{}, 1))
 }
+
+func TestFlippedVersionOfARecordWithoutAChecksumIsDamage(t *testing.T) {
+	store, err := objectstore.Open(t.TempDir())
+	require.NoError(t, err)
+	intact, other := newBackupName(), "20200101T000000.000Z-aaaa"
+	require.NoError(t, store.Put(t.Context(), recordKind+"/"+intact, []byte(`{"format_version": 1}`)))
+	for bit := range 8 {
+		require.NoError(t, store.Put(t.Context(), recordKind+"/"+other, append([]byte(`{"format_version": `), '1'^1<<bit, '}')))
+		names, err := List(t.Context(), store)
+		require.NoError(t, err)
+		require.Equal(t, []string{intact}, names)
+	}
+
+	// Pruning must not take the record of a newer format for a damaged one.
+	newer, err := encodeRecord(&pb.BackupRecord{FormatVersion: formatVersion + 1})
+	require.NoError(t, err)
+	require.NoError(t, store.Put(t.Context(), recordKind+"/"+other, newer))
+	_, err = List(t.Context(), store)
+	require.ErrorContains(t, err, "has format version 2")
+}
