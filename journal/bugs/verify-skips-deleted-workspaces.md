@@ -1,8 +1,8 @@
-# `verify` passes over damage in a deleted workspace
+# `verify` passed over damage in a deleted workspace
 
-- **Status:** open.
 - **Found by:** the developers (models), in a review of their own work.
-- **Trigger:** `undelete` can still recover the workspace, and only the scrubber reads its packs.
-- **Cause:** `verify` lists only live workspaces (N14).
-- **Suggested fix:** Also check the workspaces that can be recovered.
-- **Test:** `TestVerifySkipsADeletedWorkspace` in `test/knownbugs`, as an expected failure.
+- **Symptom:** `verify` found no problem, and found one after `undelete`.
+- **Cause:** It listed only live workspaces.
+- **Fix:** Without a name, it also checks the workspaces that `undelete` can recover, and their checkpoints.
+- **Cost** (not measured): It reads those too. Lost data in a deleted workspace fails `verify` until the retention ends or `delete --purge` removes it.
+- **Test:** `TestDamageInADeletedWorkspaceIsReported`.

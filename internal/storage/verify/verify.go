@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -66,7 +67,7 @@ type verification struct {
 	omittedCount int
 }
 
-// Verify checks one workspace or all. An error means that the check did not finish.
+// Verify checks one live workspace, or all that are live or can be undeleted. An error means that the check did not finish.
 func (v *Verifier) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
 	if _, err := v.replica.ReadIndex(ctx); err != nil {
 		return nil, err
@@ -112,6 +113,17 @@ func (v *Verifier) listWorkspaces(name string) (workspaces []*pb.WorkspaceInfo, 
 		}
 		for after := ""; ; after = workspaces[len(workspaces)-1].GetName() {
 			page, err := view.ListWorkspaces(&pb.ListWorkspacesRequest{After: after})
+			if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil {
+				return err
+			} else if !page.GetMore() {
+				break
+			}
+		}
+		for afterID := []byte(nil); ; afterID = workspaces[len(workspaces)-1].GetId() {
+			page, err := view.ListDeletedWorkspaces(afterID, time.Now())
+			for _, workspace := range page.GetWorkspaces() {
+				workspace.Name = fmt.Sprintf("%s, deleted, ID %x", workspace.GetName(), workspace.GetId())
+			}
 			if err = cmp.Or(err, addWorkspaces(page.GetWorkspaces()...)); err != nil || !page.GetMore() {
 				return err
 			}

@@ -11,12 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/internal/storage/verify"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -131,4 +133,21 @@ func TestCompactionDuringVerifyIsNoProblem(t *testing.T) {
 	})
 	require.Empty(t, findProblems(t, cluster))
 	require.NotEqual(t, records[0].GetId(), cluster.ListPacks()[0].GetId())
+}
+
+func TestDamageInADeletedWorkspaceIsReported(t *testing.T) {
+	cluster, _ := startCluster(t)
+	var page *pb.ListWorkspacesResponse
+	require.NoError(t, cluster.Nodes[0].ReadState(func(view *state.View) (err error) {
+		page, err = view.ListWorkspaces(&pb.ListWorkspacesRequest{})
+		return err
+	}))
+	deletion := &pb.DeleteWorkspace{Workspace: page.GetWorkspaces()[0].GetName()}
+	for _, operation := range []proto.Message{&pb.Tick{RetentionNs: int64(time.Hour)}, deletion} {
+		_, err := cluster.Submit(t.Context(), statetest.NewCommand(operation))
+		require.NoError(t, err)
+	}
+	require.Empty(t, findProblems(t, cluster))
+	cluster.Nodes[1].FlipBit(0.5)
+	require.Regexp(t, "deleted, ID .*does not match its checksum", findProblems(t, cluster))
 }
