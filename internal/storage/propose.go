@@ -109,6 +109,11 @@ func (s *service) checkContent(ctx context.Context, command *pb.Command) error {
 			return err
 		}
 	}
+	if len(delta.GetPacks()) > 0 || len(command.GetStageDelta().GetParentId()) > 0 {
+		if err := s.replica.ReadState(func(view *state.View) error { return view.CheckNoLostPack(command, s.replica.GetMembership()) }); err != nil {
+			return err
+		}
+	}
 	if delta == nil {
 		return nil
 	}
