@@ -66,6 +66,8 @@ type writer struct {
 	writtenSizes map[string]int64
 	// damagedPacks are those of the current snapshot that are beyond repair.
 	damagedPacks []*pb.Pack
+	// unreadableVersions has the version of each pack that was beyond repair in an earlier snapshot, by name.
+	unreadableVersions map[string]uint64
 }
 
 // Create backs up the cluster of the storage node self. If keepCount is positive, it then deletes older backups beyond that count.
@@ -127,8 +129,13 @@ func (w *writer) writeBackup(ctx context.Context, clusterID string) (record *pb.
 	}
 	// Each further attempt reads a new snapshot from another node, and keeps what was copied.
 	var sizes map[string]int64
+	w.unreadableVersions = map[string]uint64{}
 	for _, member := range packclient.RankMembers(w.cluster.GetMembership().GetMembers(), []byte(w.name)) {
-		record, sizes, err = w.copySnapshot(ctx, member)
+		for range maxSnapshotsPerMember {
+			if record, sizes, err = w.copySnapshot(ctx, member); !errors.Is(err, errUnconfirmedDamage) {
+				break
+			}
+		}
 		if _, isStoreError := errors.AsType[storeError](err); err == nil || isStoreError || ctx.Err() != nil {
 			break
 		}
@@ -259,7 +266,7 @@ func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.Ba
 			return data, err
 		})
 	}
-	if err := cmp.Or(transfers.Wait(), readErr); err != nil {
+	if err := cmp.Or(transfers.Wait(), readErr, w.confirmDamage()); err != nil {
 		return nil, nil, err
 	}
 	return record, sizes, w.salvageDamagedPacks(parent, record, sizes)

@@ -16,9 +16,29 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-const checkShardTimeout = 15 * time.Second
+const (
+	checkShardTimeout = 15 * time.Second
+	// maxSnapshotsPerMember bounds the snapshots that end with errUnconfirmedDamage.
+	maxSnapshotsPerMember = 4
+)
 
-var errBeyondRepair = errors.New("too many shards of the pack are corrupt or missing")
+var (
+	errBeyondRepair      = errors.New("too many shards of the pack are corrupt or missing")
+	errUnconfirmedDamage = errors.New("packs were replaced or became unreadable during the backup")
+)
+
+// confirmDamage fails unless each of damagedPacks was already beyond repair, with the same record, before the current snapshot was taken.
+// Any other may have been replaced after that snapshot, and deleted by nodes whose restart ended the hold. No transfer is running.
+func (w *writer) confirmDamage() (err error) {
+	for _, source := range w.damagedPacks {
+		name := getPackName(source)
+		if version, isKnown := w.unreadableVersions[name]; !isKnown || version != source.GetVersion() {
+			w.unreadableVersions[name] = source.GetVersion()
+			err = apierror.New(apierror.Unavailable, "%w, such as %s; run the backup again", errUnconfirmedDamage, name)
+		}
+	}
+	return err
+}
 
 // isBeyondRepair has the holders reread a pack that could not be read. A holder that does not answer may have an intact shard.
 func (w *writer) isBeyondRepair(ctx context.Context, source *pb.Pack) bool {
