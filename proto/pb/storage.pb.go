@@ -1912,7 +1912,9 @@ type GetNodeStatusResponse struct {
 	// The finish_index of the last purge that this node has erased from its files.
 	ErasedIndex uint64 `protobuf:"varint,20,opt,name=erased_index,json=erasedIndex,proto3" json:"erased_index,omitempty"`
 	// As the leader, this node would have the free space to accept commits.
-	HasFreeSpace  bool `protobuf:"varint,21,opt,name=has_free_space,json=hasFreeSpace,proto3" json:"has_free_space,omitempty"`
+	HasFreeSpace bool `protobuf:"varint,21,opt,name=has_free_space,json=hasFreeSpace,proto3" json:"has_free_space,omitempty"`
+	// GlobalRecord.fence_index. When it rises, later log indexes and terms may have been used before, by entries that were lost.
+	FenceIndex    uint64 `protobuf:"varint,22,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2043,6 +2045,13 @@ func (x *GetNodeStatusResponse) GetHasFreeSpace() bool {
 		return x.HasFreeSpace
 	}
 	return false
+}
+
+func (x *GetNodeStatusResponse) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
 }
 
 type CollectRequest struct {
@@ -2537,7 +2546,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
 	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apaddingB\x19\n" +
-	"\x17_known_revocation_index\"\x95\x04\n" +
+	"\x17_known_revocation_index\"\xb6\x04\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -2555,7 +2564,9 @@ const file_storage_proto_rawDesc = "" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x17\n" +
 	"\atime_ns\x18\x1e \x01(\x03R\x06timeNs\x12!\n" +
 	"\ferased_index\x18\x14 \x01(\x04R\verasedIndex\x12$\n" +
-	"\x0ehas_free_space\x18\x15 \x01(\bR\fhasFreeSpace\".\n" +
+	"\x0ehas_free_space\x18\x15 \x01(\bR\fhasFreeSpace\x12\x1f\n" +
+	"\vfence_index\x18\x16 \x01(\x04R\n" +
+	"fenceIndex\".\n" +
 	"\x0eCollectRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"2\n" +
 	"\x0fCollectResponse\x12\x1f\n" +

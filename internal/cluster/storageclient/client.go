@@ -61,6 +61,7 @@ type Client struct {
 	// membershipIndex is a log index at which membership was current, or 0. confirmedIndex is that of the last confirmed one.
 	membershipIndex uint64
 	confirmedIndex  uint64
+	fenceIndex      uint64
 	savedMembers    []*pb.Member
 	nodes           []*node
 	observedIndex   uint64
@@ -152,6 +153,7 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	if err != nil {
 		return nil, err
 	}
+	c.forgetLostHistory(status.GetFenceIndex())
 	c.revocations.update(status)
 	// An older build reports its applied membership, and no index for it.
 	if index := cmp.Or(status.GetMembershipIndex(), status.GetNode().GetAppliedIndex()); status.GetLeaderId() != 0 {
@@ -167,6 +169,16 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 		c.leader.confirm(status.GetLeaderId())
 	}
 	return status, nil
+}
+
+// forgetLostHistory resets the log positions by which the client orders statuses, if storage has recovered from a loss since the last call.
+func (c *Client) forgetLostHistory(fenceIndex uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if fenceIndex > c.fenceIndex {
+		c.fenceIndex, c.membershipIndex, c.confirmedIndex, c.leader.term = fenceIndex, 0, 0, 0
+		c.revocations.index.Store(0)
+	}
 }
 
 // classifyError converts an RPC's error, and reports whether another attempt can succeed.
