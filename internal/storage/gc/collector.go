@@ -15,6 +15,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -227,7 +228,9 @@ func (c *Collector) forcePass(ctx context.Context, workspaceID id.Workspace, fre
 	policy := retry.Policy{InitialDelay: 100 * time.Millisecond, MaxDelay: time.Minute, Multiplier: 1.5, MaxAttemptCount: maxForcedAttempts}
 	err := policy.RunAttempts(ctx, func() error {
 		freedBytes, err := c.CollectWorkspace(ctx, workspaceID)
-		freed.Add(freedBytes)
+		if freed.Add(freedBytes); errors.Is(err, errPurgeKeepsLostShard) {
+			return nil
+		}
 		return err
 	})
 	if err != nil {

@@ -23,6 +23,10 @@ const (
 	maxSliceBytes = 128 << 20
 )
 
+// errPurgeKeepsLostShard ends a pass that has done everything but finish its purge.
+var errPurgeKeepsLostShard = errors.New("a shard of a lost pack may have purged content, and retained generations need that pack; " +
+	"delete the files that verify lists, and purge the generations that have them")
+
 // A pass collects one workspace once.
 type pass struct {
 	*Collector
@@ -32,6 +36,8 @@ type pass struct {
 	freedBytes  int64
 	// keepsSparsePack says that the plan keeps a pack only because other workspaces share it.
 	keepsSparsePack bool
+	// keepsLostShard says that the plan keeps a lost pack of which a member has a shard.
+	keepsLostShard bool
 }
 
 func (c *Collector) runPass(ctx context.Context, workspaceID id.Workspace, isForced bool) (freedBytes int64, err error) {
@@ -100,6 +106,9 @@ func (p *pass) run(ctx context.Context, expiry state.Expiry) error {
 	}
 	if !expiry.IsIdle {
 		err = p.submit(ctx, &pb.Command{Operation: &pb.Command_FinishCollection{FinishCollection: expiry.Finish}})
+	}
+	if err == nil && expiry.PurgeIndex != 0 && p.keepsLostShard {
+		return errPurgeKeepsLostShard
 	}
 	// A stage that is older than the purge keeps sources out of the inventory.
 	if err == nil && expiry.PurgeIndex != 0 && p.inventory.SweepIndex > expiry.PurgeIndex && !expiry.IsTruncated {

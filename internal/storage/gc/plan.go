@@ -157,6 +157,9 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 	// A lost pack may be partly readable, and a backup may have it. It stays while a retained chunk is nowhere else.
 	if len(lost) > 0 && marks.isFullyClaimed() {
 		selected = append(selected, lost...)
+	} else {
+		isMember := func(shard *pb.Shard) bool { return redundancy.FindMember(p.replica.GetMembership(), shard.GetNodeId()) != nil }
+		p.keepsLostShard = slices.ContainsFunc(lost, func(s *source) bool { return slices.ContainsFunc(s.pack.GetPack().GetShards(), isMember) })
 	}
 	selectSparsePacks(packs)
 	for _, source := range packs {
