@@ -167,3 +167,24 @@ func TestPurgeErasesAWorkspaceThatSharesItsPackMeanwhile(t *testing.T) {
 	require.Empty(t, finishPurge(t, c, "w", 3).Forks)
 	require.False(t, isSecretStored(t, c))
 }
+
+func TestPurgeListsAForkOfVersion1ThatSharesNoPack(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Create("w")
+	c.Fork("w", c.Commit("w", statetest.NewDelta("kept=1")), "earlier")
+	c.Fork("w", c.Commit("w", statetest.NewDelta("secret="+secret)), "holder")
+	c.Create("unrelated")
+	sameContent := statetest.NewDelta("secret=" + secret)
+	sameContent.Changes[0].Entry.ModifiedNs = 1
+	c.Commit("unrelated", sameContent)
+	for _, name := range []string{"earlier", "holder"} {
+		c.Commit(name, statetest.NewDelta("new=1"))
+	}
+	c.Advance(2 * time.Hour)
+	_, err := gc.New(1, c, c, c).Collect(t.Context(), "")
+	require.NoError(t, err)
+	c.RaiseFormatVersion()
+	require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", c.Commit("w", statetest.NewDelta("-secret"))).Forks)
+	require.Equal(t, []string{"earlier", "holder"}, finishPurge(t, c, "w", 0).Forks)
+}

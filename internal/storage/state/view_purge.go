@@ -75,8 +75,12 @@ func (v *View) findLastDeletedID(name string) []byte {
 func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*pb.WorkspaceCopy) {
 	// forks is indexed by the ID of a copied layer. Each element has the fork's ID and the layer's generation.
 	forks := map[string][]*pb.BaseReference{}
+	var unknownOrigins []*pb.WorkspaceRecord
 	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
 		other := decodeRecord[pb.WorkspaceRecord](value)
+		if !bytes.Equal(other.Id, source.Id) && v.hasUnknownOrigin(other) {
+			unknownOrigins = append(unknownOrigins, other)
+		}
 		for _, layer := range slices.Concat(other.CopiedLayers, v.findVersion1Source(other, source)) {
 			forks[string(layer.WorkspaceId)] = append(forks[string(layer.WorkspaceId)], &pb.BaseReference{WorkspaceId: other.Id, Generation: layer.Generation})
 		}
@@ -104,6 +108,12 @@ func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*
 		}
 	}
 	visitForks(string(source.Id), before)
+	for _, forkID := range v.listUnlinkedForks(source, before, unknownOrigins) {
+		if len(isOfPurged) < MaxListLength { // A longer list would refuse the purge, and this one is not empty.
+			isOfPurged[string(forkID)] = true
+			visitForks(string(forkID), allGenerations)
+		}
+	}
 	delete(isOfPurged, string(source.Id))
 	for _, workspaceID := range slices.Sorted(maps.Keys(isOfPurged)) {
 		copies = append(copies, &pb.WorkspaceCopy{WorkspaceId: []byte(workspaceID), IsOfPurgedGeneration: isOfPurged[workspaceID]})
