@@ -69,6 +69,8 @@ type Client struct {
 	reportedMembership atomic.Pointer[pb.Membership]
 	// RetryTimeout is how long a call repeats failed requests without any progress. Set it before the first call.
 	RetryTimeout time.Duration
+	// ReceiptRenewalInterval is how often an upload renews the receipts of its stored packs. Set it before the first call.
+	ReceiptRenewalInterval time.Duration
 	// WaitingReadClient carries the reads that a run waits for, so that they find an idle connection. Set it before the first call.
 	WaitingReadClient *http.Client
 
@@ -87,7 +89,8 @@ type Client struct {
 func New(httpClient *http.Client, cluster Cluster, zone string) *Client {
 	return &Client{
 		RetryTimeout: defaultRetryTimeout, WaitingReadClient: httpClient, httpClient: httpClient, cluster: cluster, zone: zone,
-		health: health.NewTracker(cluster), load: loadEstimate{readLatency: initialReadLatency},
+		ReceiptRenewalInterval: defaultReceiptRenewalInterval,
+		health:                 health.NewTracker(cluster), load: loadEstimate{readLatency: initialReadLatency},
 		uploadMemory: semaphore.NewWeighted(memorylimit.GetBudget(4, minUploadMemory, uploadMemoryLimit)),
 		spanSlots:    semaphore.NewWeighted(maxConcurrentSpans),
 		stripeSlots:  semaphore.NewWeighted(maxConcurrentStripes),

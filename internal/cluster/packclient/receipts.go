@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,13 +21,39 @@ const (
 	// renewalTimeout bounds all renewals of one upload. A node answers them soon after its boot ID is recorded.
 	renewalTimeout        = 5 * time.Second
 	maxConcurrentRenewals = 16
+	// defaultReceiptRenewalInterval lets several renewals fail within the upload grace period of ten minutes.
+	defaultReceiptRenewalInterval = time.Minute
 )
 
+// startRenewals keeps the receipts of the packs that are passed to addStored from expiring, until stop is called. Only it uses those records meanwhile.
+func (c *Client) startRenewals(ctx context.Context) (addStored func(*pb.Pack), stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var mutex sync.Mutex
+	var stored []*pb.Pack
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for ticks := time.Tick(c.ReceiptRenewalInterval); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+			mutex.Lock()
+			records := slices.Clone(stored)
+			mutex.Unlock()
+			c.confirmReceipts(ctx, records, defaultReceiptRenewalInterval, func(uint64) bool { return true })
+		}
+	})
+	addStored = func(record *pb.Pack) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		stored = append(stored, record)
+	}
+	return addStored, func() { cancel(); renewer.Wait() }
+}
+
 // renewReceipts replaces the receipts of holders that have restarted during an upload, which apply would refuse.
-// A receipt stays as it is if its holder does not confirm the file.
 func (c *Client) renewReceipts(ctx context.Context, records []*pb.Pack) {
-	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
-	defer cancel()
 	membership := c.reportedMembership.Load()
 	hasRestarted := map[uint64]bool{}
 	for _, record := range records {
@@ -35,13 +63,21 @@ func (c *Client) renewReceipts(ctx context.Context, records []*pb.Pack) {
 			}
 		}
 	}
+	c.confirmReceipts(ctx, records, renewalTimeout, func(nodeID uint64) bool { return hasRestarted[nodeID] })
+}
+
+// confirmReceipts replaces the receipts of the selected holders. A receipt stays as it is if its holder does not confirm the file within timeout.
+func (c *Client) confirmReceipts(ctx context.Context, records []*pb.Pack, timeout time.Duration, isSelected func(nodeID uint64) bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	membership := c.reportedMembership.Load()
 	var renewals errgroup.Group
 	renewals.SetLimit(maxConcurrentRenewals)
 	for _, record := range records {
 		layout, err := pack.ParseLayout(record)
 		for position, receipt := range record.GetShards() {
 			member := redundancy.FindMember(membership, receipt.GetNodeId())
-			if err != nil || member == nil || !hasRestarted[member.GetId()] {
+			if err != nil || member == nil || !isSelected(member.GetId()) {
 				continue
 			}
 			renewals.Go(func() error {

@@ -121,6 +121,7 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 	}
 	var records []*pb.Pack
 	callContext := ctx
+	addStored, stopRenewals := c.startRenewals(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		for len(frames) > 0 {
@@ -144,12 +145,17 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 			}
 			group.Go(func() error {
 				defer c.releasePack(buffer)
-				return store(ctx, layout, data, record)
+				err := store(ctx, layout, data, record)
+				if err == nil {
+					addStored(record)
+				}
+				return err
 			})
 		}
 		return nil
 	})
-	if err := group.Wait(); apierror.HasCode(err, apierror.NoSpace) {
+	err = group.Wait()
+	if stopRenewals(); apierror.HasCode(err, apierror.NoSpace) {
 		return nil, &UploadError{Packs: records, cause: err}
 	} else if err != nil {
 		return nil, err

@@ -158,7 +158,9 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 	if len(lost) > 0 && marks.isFullyClaimed() {
 		selected = append(selected, lost...)
 	} else {
-		isMember := func(shard *pb.Shard) bool { return redundancy.FindMember(p.replica.GetMembership(), shard.GetNodeId()) != nil }
+		isMember := func(shard *pb.Shard) bool {
+			return redundancy.FindMember(p.replica.GetMembership(), shard.GetNodeId()) != nil
+		}
 		p.keepsLostShard = slices.ContainsFunc(lost, func(s *source) bool { return slices.ContainsFunc(s.pack.GetPack().GetShards(), isMember) })
 	}
 	selectSparsePacks(packs)
