@@ -261,7 +261,7 @@ func (s *suite) damagePacks() func() {
 // damageCache changes cache files while the executor runs, or while it is down.
 func (s *suite) damageCache() (heal func()) {
 	for _, n := range s.claimSome(s.cluster.Executors, 1) {
-		s.isDeferred = !s.executors[n].TryDamageMounts(func() {
+		s.isDeferred = !s.executors[n].TryDamageCache(func() {
 			if s.random.IntN(2) == 0 {
 				n.Kill()
 			}

@@ -211,8 +211,8 @@ func (c *checker) replayCreator(operation *Operation) bool {
 	if _, isValid := p.listRequiredPaths(); !isValid {
 		c.addViolation(operation, "P3: a precondition that leaves the mount was accepted")
 	}
-	if result := c.judgeProposal(p, c.getHead()); result.reason != "" {
-		c.addViolation(operation, "P3: missed conflict: after base %d, %q", mount.generation, result.reason)
+	if reason := c.findConflict(p, c.getHead()); reason != "" {
+		c.addViolation(operation, "P3: missed conflict: after base %d, %q", mount.generation, reason)
 	}
 	for changedPath := range p.delta {
 		if changedPath != JournalPath || !c.isJournalMerged(p) {
@@ -279,8 +279,8 @@ func (c *checker) replaySnapshot(mount *mountState, operation *Operation) {
 	var localTimes tree.Listing
 	if operation.Kind == Rebase {
 		p := mount.buildProposal(operation)
-		if result := c.judgeProposal(p, operation.Generation); result.reason != "" {
-			c.addViolation(operation, "P3: missed conflict in a rebase: after base %d, %q", mount.generation, result.reason)
+		if reason := c.findConflict(p, operation.Generation); reason != "" {
+			c.addViolation(operation, "P3: missed conflict in a rebase: after base %d, %q", mount.generation, reason)
 		}
 		content, _ := c.applyProposal(p, operation.Generation)
 		localTimes = c.adoptRebaseTimes(p, content, mount.localTimes)
@@ -300,6 +300,8 @@ func (c *checker) replaySnapshot(mount *mountState, operation *Operation) {
 func (c *checker) checkStatus(p proposal) {
 	if expected := describeChanges(p.delta, p.touches); !slices.Equal(expected, p.Changes) {
 		c.addViolation(p.Operation, "status lists %q, expected %q", p.Changes, expected)
+	} else if p.Generation != p.mountGeneration {
+		c.addViolation(p.Operation, "status has generation %d, expected %d", p.Generation, p.mountGeneration)
 	}
 }
 
@@ -319,7 +321,7 @@ func (c *checker) checkRefusal(p proposal) {
 	}
 	latest := c.findLatestHead(p)
 	head := latest
-	for head > p.mountGeneration && !c.judgeProposal(p, head).mayRefuse {
+	for head > p.mountGeneration && c.findConflict(p, head) == "" {
 		head--
 	}
 	if head == p.mountGeneration || len(p.Conflicts) == 0 {
@@ -331,7 +333,7 @@ func (c *checker) checkRefusal(p proposal) {
 			return isWithin(changedPath, conflict.Path) || isWithin(conflict.Path, changedPath)
 		}
 		if conflict.Generation <= p.mountGeneration || conflict.Generation > latest ||
-			conflict.Path != "" && !slices.ContainsFunc(slices.Collect(maps.Keys(c.generations[conflict.Generation].changes)), isRelated) {
+			conflict.Path != "" && !slices.ContainsFunc(c.generations[conflict.Generation].listWrittenPaths(), isRelated) {
 			c.addViolation(p.Operation, "P3: the conflict %+v names no change in generations %d to %d", conflict, p.mountGeneration+1, latest)
 		}
 	}

@@ -81,6 +81,9 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		{"linearizability", func(o []*Operation) { o[3].Generation, o[4].Generation = 3, 2 }},
 		{"created no generation", func(o []*Operation) { o[5].Outcome, o[5].Generation = Succeeded, 1 }},
 		{"had 1 unsaved changes", func(o []*Operation) { o[5].Kind, o[5].Outcome = Unmount, Succeeded }},
+		{"status has generation 2", func(o []*Operation) {
+			o[5].Kind, o[5].Outcome, o[5].Generation, o[5].Content = Status, Succeeded, 2, o[0].Observed
+		}},
 		{"status lists", func(o []*Operation) { o[5].Kind, o[5].Outcome, o[5].Generation = Status, Succeeded, 1 }},
 	} {
 		operations := newValidOperations()

@@ -83,7 +83,7 @@ func (m *model) findReplacementConflict(p proposal, head uint64) string {
 			continue
 		}
 		for directory, base := range p.replaced {
-			if number > base && hasChangeWithin(upstream.changes, directory) {
+			if number > base && slices.ContainsFunc(upstream.listWrittenPaths(), func(written string) bool { return isWithin(written, directory) }) {
 				return directory
 			}
 		}
@@ -96,12 +96,12 @@ func (m *model) findReplacementConflict(p proposal, head uint64) string {
 	return ""
 }
 
-// writesWithin reports whether p changes the head at or below directory. Creating a directory that the head has changes nothing.
+// writesWithin reports whether p writes below directory, or changes directory itself in another way than by a second creation.
 func (m *model) writesWithin(p proposal, directory string, head uint64) bool {
-	delta, headContent := maps.Clone(p.delta), m.generations[head].content.toListing()
-	maps.DeleteFunc(delta, func(changedPath string, change [2]tree.Entry) bool {
-		return !change[0].Exists() && change[1].Mode.IsDir() && change[1].HasSameContent(headContent[changedPath])
-	})
+	delta := maps.Clone(p.delta)
+	if slices.Contains(m.listSharedDirectories(p, head), directory) {
+		delete(delta, directory)
+	}
 	return hasChangeWithin(delta, directory)
 }
 

@@ -13,8 +13,8 @@ type Job struct {
 	Executions []*Execution
 	// Generations has each generation that a client was told for Key.
 	Generations []uint64
-	// IsDamaged says that a fault changed one of its mounts, or what the executor had stored about it.
-	IsDamaged bool
+	// HasLostMount says that an executor lost the unsaved changes of one of its mounts. That does not excuse a second application.
+	HasLostMount bool
 }
 
 // Execution is one mount of a Job.
@@ -79,7 +79,7 @@ func (h *History) CheckJobs() (violations []error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, job := range h.jobs {
-		if problem := findJobProblem(job, h.jobSnapshots); problem != "" && !job.IsDamaged {
+		if problem := findJobProblem(job, h.jobSnapshots); problem != "" {
 			violations = append(violations, fmt.Errorf("I5: %s\n\tin %v", problem, job))
 		}
 	}
@@ -92,6 +92,8 @@ func findJobProblem(job *Job, snapshots []JobSnapshot) string {
 	switch {
 	case len(applied) > 1:
 		return fmt.Sprintf("the job was applied %d times", len(applied))
+	case job.HasLostMount:
+		return ""
 	case len(slices.Compact(slices.Clone(job.Generations))) > 1:
 		return "clients were told different generations"
 	case len(applied) == 0 && len(job.Generations) > 0:

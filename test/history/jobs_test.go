@@ -16,6 +16,9 @@ func TestCheckJobs(t *testing.T) {
 		"not applied is":        func(job *Job, _ []JobSnapshot) { job.Executions[1].IsDenied = true },
 		"contradicts":           func(job *Job, _ []JobSnapshot) { job.Generations = []uint64{1} },
 		"version 1":             func(job *Job, _ []JobSnapshot) { job.Executions[1].InputVersion = 0 },
+		"was applied 2": func(job *Job, snapshots []JobSnapshot) {
+			job.HasLostMount, snapshots[2].Paths = true, []string{"first", "second"}
+		},
 		"version 2": func(job *Job, snapshots []JobSnapshot) {
 			job.Generations, snapshots[1].InputVersion, snapshots[1].Paths = nil, 2, []string{}
 		},

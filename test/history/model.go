@@ -25,6 +25,11 @@ type generation struct {
 	sharedDirectories []string
 }
 
+// listWrittenPaths returns the paths at which the generation conflicts with other commits. A second creation of a directory is one.
+func (g generation) listWrittenPaths() []string {
+	return slices.Concat(slices.Collect(maps.Keys(g.changes)), g.sharedDirectories)
+}
+
 // model is a workspace as the commit rules define it, written for clarity: it scans the history for every question.
 type model struct {
 	// generations is indexed by number. Index 0 is unused.
@@ -125,22 +130,17 @@ func isWithin(candidate, directory string) bool {
 	return directory == "" || strings.HasPrefix(candidate+"/", directory+"/")
 }
 
-// verdict says what the commit rules allow. It has a reason if a refusal is required.
-type verdict struct {
-	reason    string
-	mayRefuse bool
-}
-
-// judgeProposal applies the commit rules to the proposal as if head were the newest generation.
-func (m *model) judgeProposal(p proposal, head uint64) verdict {
+// findConflict applies the commit rules to the proposal as if head were the newest generation.
+// It returns the reason for which they require a refusal, or "" if they require acceptance.
+func (m *model) findConflict(p proposal, head uint64) string {
 	content := m.applyDelta(p, head)
 	for entryPath := range content {
 		if parent := path.Dir(entryPath); parent != "." && !content[parent].Mode.IsDir() {
-			return verdict{"the result has no parent directory for " + entryPath, true}
+			return "the result has no parent directory for " + entryPath
 		}
 	}
 	if directory := m.findReplacementConflict(p, head); directory != "" {
-		return verdict{"one side replaced " + directory, true}
+		return "one side replaced " + directory
 	}
 	if p.Kind == Rebase {
 		return m.compareContent(p, head)
@@ -149,49 +149,46 @@ func (m *model) judgeProposal(p proposal, head uint64) verdict {
 }
 
 // compareContent judges a rebase, which is a three-way merge: a path that upstream changed and reverted does not conflict.
-func (m *model) compareContent(p proposal, head uint64) (result verdict) {
+func (m *model) compareContent(p proposal, head uint64) string {
 	headContent := m.generations[head].content.toListing()
 	for changedPath, own := range p.delta {
 		switch upstream := headContent[changedPath]; {
 		case upstream.HasSameContent(own[0]), p.IsUnion && changedPath == JournalPath:
-		case upstream.HasSameContent(own[1]) && !upstream.Mode.IsRegular() || !upstream.Exists() && !own[1].Exists():
-			// Both sides have the same directory, link or deletion. Equal edits of a file must conflict: two increments are not one.
-			result.mayRefuse = true
+		case upstream.HasSameContent(own[1]) && upstream.Mode.IsDir():
+			// Both sides have the same directory. Other equal changes conflict: two increments are not one.
 		default:
-			return verdict{"upstream changed " + changedPath, true}
+			return "upstream changed " + changedPath
 		}
 	}
-	return result
+	return ""
 }
 
 // compareHistory judges a commit, for which every upstream change counts.
-func (m *model) compareHistory(p proposal, head uint64) (result verdict) {
-	headContent := m.generations[head].content.toListing()
+func (m *model) compareHistory(p proposal, head uint64) string {
+	sharedDirectories := m.listSharedDirectories(p, head)
 	requiredPaths, _ := p.listRequiredPaths()
 	for number := p.mountGeneration + 1; number <= head; number++ {
-		isForeign := m.generations[number].operation.MountPath != p.MountPath
-		// The rules leave open whether a generation without changes fails --require-head.
-		result.mayRefuse = result.mayRefuse || isForeign && p.RequireHead && len(m.generations[number].touches) == 0
-		result.mayRefuse = result.mayRefuse || m.overlapsSharedDirectory(p, number, requiredPaths)
-		for changedPath, upstream := range m.generations[number].changes {
+		upstream := m.generations[number]
+		isForeign := upstream.operation.MountPath != p.MountPath
+		if isForeign && p.RequireHead && upstream.operation.Kind == Restore {
+			return "a restore moved the head"
+		}
+		for _, changedPath := range upstream.listWrittenPaths() {
 			isRequired := p.RequireHead || slices.ContainsFunc(requiredPaths, func(root string) bool { return isWithin(changedPath, root) })
 			if isForeign && isRequired {
-				return verdict{"a precondition covers " + changedPath, true}
+				return "a precondition covers " + changedPath
 			}
-			own, isInDelta := p.delta[changedPath]
+			_, isInDelta := p.delta[changedPath]
 			switch {
-			case !isInDelta, number <= p.bases[changedPath], p.IsUnion && changedPath == JournalPath:
-			case own[1].Mode.IsDir() && !own[0].Exists() && own == upstream:
-				// Both sides created the same directory.
-			case own[1].Mode.IsDir() && !own[0].Mode.IsDir() && own[1] == headContent[changedPath]:
-				// Both sides have the same new directory, but reached it in different ways.
-				result.mayRefuse = true
-			default:
-				return verdict{"upstream changed " + changedPath, true}
+			case !isInDelta, p.IsUnion && changedPath == JournalPath, slices.Contains(sharedDirectories, changedPath):
+			case number > p.bases[changedPath]:
+				return "upstream changed " + changedPath
+			case slices.Contains(upstream.sharedDirectories, changedPath):
+				return "the mount has not seen another commit's creation of " + changedPath
 			}
 		}
 	}
-	return result
+	return ""
 }
 
 // listSharedDirectories returns the directories that p creates and generation head has already.
@@ -203,24 +200,6 @@ func (m *model) listSharedDirectories(p proposal, head uint64) (directories []st
 		}
 	}
 	return directories
-}
-
-// overlapsSharedDirectory reports whether p conflicts with generation number over a directory that two commits create.
-// That is a refusal only since format version 2, and a merge can resolve it.
-func (m *model) overlapsSharedDirectory(p proposal, number uint64, requiredPaths []string) bool {
-	upstream := m.generations[number]
-	isForeign := upstream.operation.MountPath != p.MountPath
-	for _, directory := range upstream.sharedDirectories {
-		change, isInDelta := p.delta[directory]
-		isRequired := p.RequireHead || isWithinAny(directory, p.replaced) ||
-			slices.ContainsFunc(requiredPaths, func(root string) bool { return isWithin(directory, root) })
-		if isInDelta && change[0].Mode.IsDir() && number >= p.bases[directory] || isForeign && isRequired {
-			return true
-		}
-	}
-	return isForeign && slices.ContainsFunc(slices.Collect(maps.Keys(p.delta)), func(changedPath string) bool {
-		return isWithinAny(path.Dir(changedPath), upstream.replaced)
-	})
 }
 
 // isJournalMerged reports whether accepting the proposal now would merge its journal with upstream's.

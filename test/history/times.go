@@ -40,7 +40,7 @@ func (m *model) listSavedTouches(p proposal, head uint64) tree.Listing {
 // once they hold, so the newest head that storage could have had decides.
 func (c *checker) checkDroppedTouches(p proposal) {
 	latest := c.findLatestHead(p)
-	if touches := c.listSavedTouches(p, latest); len(touches) > 0 && !c.compareHistory(p, latest).mayRefuse {
+	if touches := c.listSavedTouches(p, latest); len(touches) > 0 && c.compareHistory(p, latest) == "" {
 		c.addViolation(p.Operation, "P1: the times of %q were not saved, although no commit up to generation %d changed them", touches.ListPaths(), latest)
 	}
 }

@@ -25,7 +25,7 @@ type Executor struct {
 	// files is held shared while a session uses its mount, and exclusively while a fault changes the executor's files.
 	files     *semaphore.Weighted
 	filesOnce sync.Once
-	// damageCount counts the faults that change the bytes under mounts, and lossCount those that also lose their changes.
+	// damageCount counts the faults that change files of the cache, and lossCount those that lose the changes of mounts.
 	damageCount, lossCount atomic.Int64
 	// powerLossCount counts those of the latter that keep what was on disk.
 	powerLossCount atomic.Int64
@@ -59,9 +59,8 @@ func (e *Executor) TryExclusively(action func()) bool {
 	return true
 }
 
-// TryDamageMounts is TryExclusively for a fault after which the mounts that already exist may fail or show other bytes.
-// Later mounts must be exact, and a commit that is accepted must still be right.
-func (e *Executor) TryDamageMounts(fault func()) bool {
+// TryDamageCache is TryExclusively for a fault that changes files of the cache. See Session.mayHaveDamagedBase for what that excuses.
+func (e *Executor) TryDamageCache(fault func()) bool {
 	return e.TryExclusively(func() {
 		e.damageCount.Add(1)
 		fault()
@@ -75,7 +74,6 @@ func (e *Executor) LoseMounts(killDeviceServer func() bool, fault func()) {
 	defer e.ToggleDeviceServerLoss()
 	killDeviceServer()
 	defer e.lockFiles(context.Background(), math.MaxInt64)()
-	e.damageCount.Add(1)
 	e.lossCount.Add(1)
 	fault()
 }

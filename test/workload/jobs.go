@@ -26,7 +26,7 @@ func (d *Driver) OpenJobSession(ctx context.Context, workspace string) (_ *Sessi
 	if s == nil {
 		time.Sleep(retryInterval)
 		return nil, 0
-	} else if s.isDamaged() {
+	} else if s.isLost() {
 		s.Close(ctx)
 		return nil, 0
 	}
@@ -51,7 +51,7 @@ func (d *Driver) changeInput(ctx context.Context, workspace string) {
 	if s.writeFile(inputPath, version+1) && s.runCall(ctx, &history.Operation{}, func(ctx context.Context) (err error) {
 		result, err = s.Executor.Client.Commit(ctx, s.path, client.CommitOptions{})
 		return err
-	}) == nil && !s.isDamaged() {
+	}) == nil && !s.isLost() {
 		d.History.AddJobSnapshot(history.JobSnapshot{Generation: result.Generation, InputVersion: version + 1})
 	}
 }
@@ -98,7 +98,7 @@ func (d *Driver) executeJob(ctx context.Context, workspace string, job *history.
 		e.commitAndResolve(ctx)
 	}
 	s.Close(ctx)
-	if job.IsDamaged = job.IsDamaged || s.isDamaged(); e.record.IsDenied && len(job.Generations) == 0 {
+	if job.HasLostMount = job.HasLostMount || s.isLost(); e.record.IsDenied && len(job.Generations) == 0 {
 		d.executeJob(ctx, workspace, job)
 	}
 }
@@ -138,7 +138,7 @@ func (e *jobExecution) commitAndResolve(ctx context.Context) {
 		e.record.IsDenied = err != nil
 		return
 	}
-	for isRetryable(err) && !e.isDamaged() {
+	for isRetryable(err) && !e.isLost() {
 		if ctx.Err() != nil {
 			e.History.AddViolation("stall: the outcome stays unknown in %v", e.job)
 			return

@@ -34,7 +34,7 @@ func (s *Session) MigrateSometimes(ctx context.Context) bool {
 		return isRetryable(err) || s.reportFailure("checkpoint", err)
 	}
 	// The resumed mount would inherit the failures that this executor's faults explain.
-	if s.isDamaged() || s.wasServerKilled() && !s.isComplete {
+	if s.isLost() || s.wasServerKilled() && !s.isComplete || s.mayHaveDamagedBase() && s.isDamageReported(ctx) {
 		return false
 	}
 	s.sleepBriefly()
@@ -56,7 +56,8 @@ func (s *Session) resumeCheckpoint(ctx context.Context, checkpointID string) boo
 	operation := resumed.newOperation(history.Resume)
 	err := resumed.runCall(ctx, operation, func(ctx context.Context) error {
 		mount, err := resumed.Executor.Client.Mount(ctx, s.workspace, resumed.path, client.MountOptions{Checkpoint: checkpointID, Lazy: !s.mustBeComplete})
-		operation.Generation, resumed.isComplete = mount.Generation, s.mustBeComplete || mount.Complete
+		operation.Generation = mount.Generation
+		resumed.adoptMount(mount)
 		return err
 	})
 	if operation.Outcome = classifyError(err); err == nil {
@@ -98,13 +99,13 @@ func separateHardLinks(directory string) error {
 // checkOriginalCannotCommit follows an accepted commit. If that saved journal lines which the original mount holds too, no union may add them again.
 func (s *Session) checkOriginalCannotCommit(ctx context.Context) {
 	defer s.removeOriginal(ctx)
-	if original := s.original; original != nil && original.journalTail != "" && !original.isDamaged() {
+	if original := s.original; original != nil && original.journalTail != "" && !original.isLost() {
 		operation := original.newOperation(history.CommitCopy)
-		err := original.resolveCall(ctx, operation, original.isDamaged, func(ctx context.Context) error {
+		err := original.resolveCall(ctx, operation, original.isLost, func(ctx context.Context) error {
 			_, err := original.Executor.Client.Commit(ctx, original.path, client.CommitOptions{Merge: client.MergeUnion})
 			return err
 		})
-		if original.isDamaged() && err == nil {
+		if original.isLost() && err == nil {
 			operation.Outcome = history.Unknown // It may have lost its changes. If it made a generation, that has no creator.
 		}
 		if s.History.AddOperation(operation); err != nil && !isRetryable(err) && !errors.Is(err, client.ErrConflict) {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"time"
 
@@ -95,6 +94,9 @@ type Session struct {
 	edits                              []string
 	journalTail                        string
 	commitCount                        int
+	isOverlay                          bool
+	// unconfirmedSymptom is a failed or wrong read after damage to the cache. Close requires that the executor reports that damage.
+	unconfirmedSymptom error
 	// isSaved says that a commit has succeeded since the last edit.
 	isSaved bool
 }
@@ -119,36 +121,6 @@ func (s *Session) scanReference() tree.Listing {
 	return listing
 }
 
-func (s *Session) isDamaged() bool { return s.Executor.damageCount.Load() != s.damageCount }
-
-func (s *Session) isLost() bool { return s.Executor.lossCount.Load() != s.lossCount }
-
-func (s *Session) wasServerKilled() bool {
-	return s.deviceServerEpoch%2 == 1 || s.Executor.deviceServerEpoch.Load() != s.deviceServerEpoch
-}
-
-// readFaultCounts starts the time from which the executor's faults explain the session's failures.
-func (s *Session) readFaultCounts() {
-	s.damageCount, s.lossCount, s.spaceEpoch = s.Executor.damageCount.Load(), s.Executor.lossCount.Load(), s.Executor.spaceEpoch.Load()
-	s.deviceServerEpoch, s.powerLossCount = s.Executor.deviceServerEpoch.Load(), s.Executor.powerLossCount.Load()
-}
-
-func (s *Session) wasDiskFull() bool {
-	return s.spaceEpoch%2 == 1 || s.Executor.spaceEpoch.Load() != s.spaceEpoch
-}
-
-// reportFailure records err as a violation, unless a fault explains it. It returns false.
-func (s *Session) reportFailure(action string, err error) bool {
-	readErrnos := []syscall.Errno{syscall.EIO, syscall.ENOTCONN, syscall.ECONNABORTED}
-	isReadFailure := errors.Is(err, client.ErrBaseReadFailed) || slices.Contains(readErrnos, getErrno(err))
-	// overlayfs gives EXDEV for a rename whose redirect it cannot store.
-	isSpaceFailure := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EXDEV)
-	if !s.isDamaged() && (!s.wasServerKilled() || s.isComplete || !isReadFailure) && (!s.wasDiskFull() || !isSpaceFailure) {
-		s.History.AddViolation("%s in mount %q (complete=%v) of %q on %s, after %q: %w", action, s.path, s.isComplete, s.workspace, s.Executor.Name, s.edits, err)
-	}
-	return false
-}
-
 // OpenSession mounts workspace and reads all of it. It returns nil if the mount failed.
 func (d *Driver) OpenSession(ctx context.Context, workspace string, options client.MountOptions) *Session {
 	return d.openSession(ctx, workspace, workspace, 0, options)
@@ -171,7 +143,7 @@ func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGene
 	defer s.History.AddOperation(operation)
 	err := s.runCall(ctx, operation, func(ctx context.Context) error {
 		mount, err := s.Executor.Client.Mount(ctx, mounted, s.path, options)
-		s.isComplete = s.mustBeComplete || mount.Complete
+		s.adoptMount(mount)
 		if operation.Generation = mount.Generation; err == nil && !mount.Complete {
 			s.Executor.IncompleteMountCount.Add(1)
 		}
@@ -187,6 +159,10 @@ func (s *Session) mountWorkspace(ctx context.Context, mounted string, forkedGene
 	isCollected := options.Generation != 0 && errors.Is(err, client.ErrNotFound)
 	s.checkFailedMount(operation, isRetryable(err) || isCollected)
 	return false
+}
+
+func (s *Session) adoptMount(mount client.Mount) {
+	s.isComplete, s.isOverlay = s.mustBeComplete || mount.Complete, mount.Backend == "overlay"
 }
 
 func (s *Session) checkFailedMount(operation *history.Operation, isErrorAllowed bool) {
@@ -226,9 +202,12 @@ func (s *Session) ApplyEdit(edit Edit) bool {
 		return false
 	}
 	s.edits, s.isSaved = append(s.edits, edit.Description), false
+	if !s.isOverlay { // An overlay's volume regains its space only some time after the disk does.
+		s.spaceEpoch = s.Executor.spaceEpoch.Load()
+	}
 	expected, actual := edit.Apply(s.reference), edit.Apply(s.path)
 	if getErrno(expected) != getErrno(actual) || (expected == nil) != (actual == nil) {
-		return s.reportFailure("edit", fmt.Errorf("a plain directory gives %v, and the mount gives %w", fmt.Sprint(expected), actual))
+		return s.reportFileFailure("edit", fmt.Errorf("a plain directory gives %v, and the mount gives %w", fmt.Sprint(expected), actual))
 	}
 	return true
 }
@@ -264,11 +243,15 @@ func (s *Session) AppendToJournal() bool {
 // CheckContent checks that the mount still shows its base plus its own changes.
 func (s *Session) CheckContent() bool {
 	defer s.Executor.useFiles()()
+	return s.compareWithReference()
+}
+
+func (s *Session) compareWithReference() bool {
 	actual, err := tree.Scan(s.path)
 	if err == nil {
 		err = history.CompareSnapshots(history.NewSnapshot(s.scanReference()), history.NewSnapshot(actual))
 	}
-	return err == nil || s.reportFailure("P2: read", err)
+	return err == nil || s.reportFileFailure("P2: read", err)
 }
 
 // finishOperation records operation, and returns whether the session can go on.
@@ -279,18 +262,19 @@ func (s *Session) finishOperation(operation *history.Operation, err error) bool 
 	if err != nil && !isRetryable(err) && operation.Outcome != history.Refused && !isInvalidPrecondition {
 		return s.reportFailure(operation.String(), err)
 	}
-	return operation.Outcome != history.Unknown && !s.isDamaged()
+	return operation.Outcome != history.Unknown && !s.isLost()
 }
 
 // CheckStatus records the mount's list of changes.
 func (s *Session) CheckStatus(ctx context.Context) bool {
 	operation := s.newOperation(history.Status)
-	err := s.runCall(ctx, operation, func(ctx context.Context) error {
-		status, err := s.Executor.Client.GetStatus(ctx, s.path)
+	var status client.Status
+	err := s.runCall(ctx, operation, func(ctx context.Context) (err error) {
+		status, err = s.Executor.Client.GetStatus(ctx, s.path)
 		operation.Generation, operation.Changes = status.Generation, status.Changes
 		return err
 	})
-	if operation.Outcome = classifyError(err); s.isDamaged() {
+	if operation.Outcome = classifyError(err); s.isLost() || s.mayHaveDamagedBase() && reportsDamage(status, err) {
 		operation.Outcome = history.NotApplied
 	}
 	return s.finishOperation(operation, err)
@@ -315,8 +299,8 @@ func (s *Session) Commit(ctx context.Context, options client.CommitOptions) (out
 	if operation.Outcome == history.Succeeded {
 		operation.Generation, s.journalTail, s.isSaved = result.Generation, "", true
 		// A repeat must return the same generation, with or without a request ID.
-		isRepeated := s.Random.IntN(8) == 0 && !s.isDamaged() && s.runCall(ctx, &history.Operation{}, commit) == nil
-		if isRepeated && result.Generation != operation.Generation && !s.isDamaged() {
+		isRepeated := s.Random.IntN(8) == 0 && !s.isLost() && s.runCall(ctx, &history.Operation{}, commit) == nil
+		if isRepeated && result.Generation != operation.Generation && !s.isLost() {
 			s.History.AddViolation("I5: a repeat returned %+v for %v", result, operation)
 		}
 	}
@@ -328,21 +312,38 @@ func (s *Session) Commit(ctx context.Context, options client.CommitOptions) (out
 
 // Rebase moves the mount to the head and reads all of it.
 func (s *Session) Rebase(ctx context.Context, merge client.MergeMode) bool {
-	defer s.Executor.useFiles()()
-	if s.isDamaged() {
+	release := s.Executor.useFiles()
+	defer func() { release() }()
+	if s.isLost() {
 		return false
 	}
-	operation := s.newOperation(history.Rebase)
+	operation, damageCount := s.newOperation(history.Rebase), s.Executor.damageCount.Load()
 	operation.IsUnion = merge == client.MergeUnion
 	s.isComplete = s.mustBeComplete
-	// A repeat would be a second rebase, so an unknown outcome ends the session.
+	// A repeat would be a second rebase, so the mount's generation resolves an unknown outcome.
 	err := s.resolveCall(ctx, operation, func() bool { return true }, func(ctx context.Context) error {
 		result, err := s.Executor.Client.Rebase(ctx, s.path, client.RebaseOptions{Merge: merge})
 		operation.Generation = result.Generation
 		return err
 	})
-	isReadable := err != nil || s.observeSnapshot(operation)
-	return s.finishOperation(operation, err) && isReadable
+	if operation.Outcome == history.Unknown {
+		release()
+		status, statusErr := s.waitForStatus(ctx, operation)
+		if release = s.Executor.useFiles(); statusErr != nil || s.isLost() {
+			return s.finishOperation(operation, statusErr)
+		} else if status.Generation == s.Generation {
+			// The mount may have been rebased onto the same generation, which separates hard links. So the session ends.
+			s.compareWithReference()
+			return s.finishOperation(operation, nil)
+		}
+		operation.Outcome, operation.Generation, err = history.Succeeded, status.Generation, nil
+	}
+	if err != nil {
+		return s.finishOperation(operation, err)
+	}
+	s.damageCount = damageCount // The new base must be intact, also if the old one was not.
+	isReadable := !s.mayHaveDamagedBase() && s.observeSnapshot(operation)
+	return s.finishOperation(operation, nil) && isReadable
 }
 
 // ChoosePreconditions returns options that usually have no precondition.
@@ -363,7 +364,8 @@ func (s *Session) CheckUnmount(ctx context.Context) {
 		return s.Executor.Client.Unmount(ctx, s.path, client.UnmountOptions{})
 	})
 	switch {
-	case s.isDamaged() || isRetryable(err):
+	case s.isLost() || isRetryable(err):
+	case errors.Is(err, client.ErrUncommittedChanges) && s.mayHaveDamagedBase() && s.isDamageReported(ctx):
 	case errors.Is(err, client.ErrUncommittedChanges):
 		operation.Outcome = history.Refused
 		s.History.AddOperation(operation)
@@ -379,6 +381,7 @@ func (s *Session) CheckUnmount(ctx context.Context) {
 // Close discards the mount, if there is one, and waits for an unreachable executor.
 func (s *Session) Close(ctx context.Context) {
 	s.checkSavedAfterPowerLoss(ctx)
+	s.checkSymptomIsReported(ctx)
 	_ = os.RemoveAll(s.reference) // The cluster's clean-up reports what stays.
 	s.removeOriginal(ctx)
 	s.removeMount(ctx)

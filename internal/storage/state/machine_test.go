@@ -3,6 +3,7 @@ package state_test
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -258,6 +259,8 @@ func FuzzApply(f *testing.F) {
 		&pb.SetTag{Workspace: "w", Name: "t"}, &pb.SetRules{Workspace: "w"}, &pb.DeleteWorkspace{Workspace: "w"}, &pb.UndeleteWorkspace{Workspace: "w"},
 		&pb.CloseMounts{MountIds: [][]byte{mountID}}, &pb.AbortStage{StageId: newID("i")}, &pb.RenewSession{ObservedIndex: 9}, &pb.Tick{},
 		&pb.UpdatePack{}, &pb.ExpireGenerations{WorkspaceId: workspaceID, Generations: []uint64{1}}, &pb.FinishCollection{WorkspaceId: workspaceID},
+		&pb.PruneRecords{WorkspaceId: workspaceID, Keys: [][]byte{[]byte("dd")}, OldestGeneration: 1},
+		&pb.CompactWorkspace{WorkspaceId: workspaceID, SweepIndex: 9, RemovedInlineHashes: [][]byte{statetest.NewDelta("a=1").InlineChunks[0].Hash}},
 	} {
 		command := statetest.NewCommand(operation)
 		command.RequestId = newID(string(rune('A' + i)))
@@ -273,18 +276,24 @@ func FuzzApply(f *testing.F) {
 			for _, entry := range entries[:6] {
 				require.Nil(t, c.ApplyEncoded(entry).Error)
 			}
+			mayLackRows := false
 			for _, entry := range [][]byte{first, second, entries[5]} {
-				command := &pb.Command{}
-				if proto.Unmarshal(entry, command) == nil && (command.GetPruneRecords() != nil || command.GetCompactWorkspace() != nil) {
-					t.Skip("these commands delete what a storage node names")
-				}
-				c.ApplyEncoded(entry)
+				mayLackRows = c.ApplyEncoded(entry).Error == nil && prunesRows(entry) || mayLackRows
 			}
 			replicas = append(replicas, c.ReadRecords())
-			c.Advance(time.Hour)
-			checkWorkspaces(c)
+			if c.Advance(time.Hour); !mayLackRows {
+				checkWorkspaces(c)
+			}
 		}
 		require.Equal(t, replicas[0], replicas[1])
+	})
+}
+
+// prunesRows reports whether entry names a row or a publication to delete. Apply trusts the storage node that chose it, so it may be live.
+func prunesRows(entry []byte) bool {
+	command := &pb.Command{}
+	return proto.Unmarshal(entry, command) == nil && slices.ContainsFunc(command.GetPruneRecords().GetKeys(), func(key []byte) bool {
+		return len(key) > 0 && (key[0] == 'r' || key[0] == 'u')
 	})
 }
 
