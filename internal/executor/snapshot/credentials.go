@@ -24,8 +24,11 @@ func RunAs(user Credentials, function func() error) error { return user.run(func
 // run calls function on a thread whose file accesses the kernel checks against c.
 // Goroutines that function starts do not inherit the credentials.
 func (c Credentials) run(function func() error) error {
-	if c.UID == 0 || int(c.UID) == os.Geteuid() {
+	if c.UID == 0 {
 		return function() // The executor's own permissions do not exceed the caller's.
+	}
+	if int(c.UID) == os.Geteuid() {
+		return runWithoutFileCapabilities(function)
 	}
 	if os.Geteuid() != 0 {
 		// The kernel suspends CAP_DAC_OVERRIDE and its like only when the file system user ID changes from 0.
@@ -48,6 +51,30 @@ func (c Credentials) run(function func() error) error {
 	}()
 	if err := setThreadCredentials(int(c.UID), int(c.GID), groups); err != nil {
 		return apierror.New(apierror.PermissionDenied, "an executor with user ID %d cannot act for user ID %d: %w", os.Geteuid(), c.UID, err)
+	}
+	return function()
+}
+
+// runWithoutFileCapabilities suspends the capabilities that override file permissions, which an executor that is not root may have been given.
+func runWithoutFileCapabilities(function func() error) error {
+	const fileCapabilities = 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_DAC_READ_SEARCH | 1<<unix.CAP_FOWNER
+	header, own := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	if err := unix.Capget(&header, &own[0]); err != nil {
+		return fmt.Errorf("get capabilities: %w", err)
+	} else if own[0].Effective&fileCapabilities == 0 {
+		return function()
+	}
+	runtime.LockOSThread()
+	defer func() {
+		// If this fails, the thread stays locked and ends with its goroutine.
+		if unix.Capset(&header, &own[0]) == nil {
+			runtime.UnlockOSThread()
+		}
+	}()
+	reduced := own
+	reduced[0].Effective &^= fileCapabilities
+	if err := unix.Capset(&header, &reduced[0]); err != nil {
+		return fmt.Errorf("suspend capabilities: %w", err)
 	}
 	return function()
 }
