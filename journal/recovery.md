@@ -86,8 +86,7 @@ on a shared machine with a load average of up to 340.
 | handovers; membership changes | 85,267; 67,273 | 80,771; 102,453 |
 
 At least 1,000 schedules each with 1, 2, 4 and 9 nodes passed too. The override is covered by scripts only, since it promises no safety
-that a random schedule could check. No mutation yet shows that the checks would notice the loss of three safeguards that rest on
-reasoning alone: dropping the messages of superseded boots, refusing votes to removed members, and the offer that must cover a snapshot.
+that a random schedule could check.
 
 ## The checks can fail
 
@@ -103,6 +102,7 @@ reasoning alone: dropping the messages of superseded boots, refusing votes to re
 | repeating the poll | script 5 | a stall |
 | the forced election | script 6, random seed 2 | a divergent tail is committed |
 | each of the three fixes above, and the condition on a boot's record | their scripts | a stall, a divergence, an old boot returns |
+| dropping the messages of superseded boots; refusing votes to removed members; the offer that must cover a snapshot | their scripts | a commit without a majority; a vote; an acknowledgement beyond the offer |
 | the conflict check; the record of results | random seeds 3 and 1 | a result that differs from the model's |
 
 The first version of this test had two faults. It counted the fsync mutations as caught while the crash test failed without them too;

@@ -43,9 +43,13 @@ func TestCheckAllowsExactlyOneVerdict(t *testing.T) {
 		conflictPath string
 		mustRefuse   bool
 	}{
-		"second creation":                {[]Operation{firstCreation}, secondCreation, "queue", false},
-		"deletion by the first creator":  {bothCreations, Operation{Kind: Commit, MountPath: "first", Generation: 4, Content: newSnapshot(unchanged)}, "queue", true},
-		"deletion by the second creator": {bothCreations, Operation{Kind: Commit, MountPath: "second", Generation: 4, Content: newSnapshot(unchanged)}, "queue", true},
+		"second creation": {[]Operation{firstCreation}, secondCreation, "queue", false},
+		"deletion by the first creator": {
+			bothCreations, Operation{Kind: Commit, MountPath: "first", Generation: 4, Content: newSnapshot(unchanged)}, "queue", true,
+		},
+		"deletion by the second creator": {
+			bothCreations, Operation{Kind: Commit, MountPath: "second", Generation: 4, Content: newSnapshot(unchanged)}, "queue", true,
+		},
 		"precondition on a second creation": {
 			bothCreations, Operation{Kind: Commit, MountPath: "first", Generation: 4, Content: newSnapshotWithQueue(edited), RequireUnchanged: []string{"queue"}},
 			"queue", true,

@@ -93,6 +93,21 @@ var mutations = []mutation{
 		simulatorPackage, []string{"TestOverrideKeepsWhatAnySurvivorHolds"},
 	},
 	{
+		"messages of a superseded boot", "consensus/replica/peers.go",
+		"if message.FromBoot != sender.bootID || !isHandshake", "if isHandshake && message.FromBoot != sender.bootID || !isHandshake",
+		simulatorPackage, []string{"TestAcknowledgementOfASupersededBootIsDropped"},
+	},
+	{
+		"votes for a removed member", "consensus/replica/replica.go",
+		" || isVoteRequest && r.isRemoved(from)", "",
+		simulatorPackage, []string{"TestRemovedMemberGetsNoVote"},
+	},
+	{
+		"a snapshot beyond its offer", "consensus/replica/snapshot.go",
+		" || offer.GetSnapshot().GetMetadata().GetIndex() < fetched.GetPosition().GetIndex()", "",
+		simulatorPackage, []string{"TestSnapshotBeyondItsOfferIsNotAcknowledged"},
+	},
+	{
 		"no conflict check", "state/delta.go",
 		"entry); changedGeneration > base {", "entry); changedGeneration > base && false {",
 		simulatorPackage, []string{"TestRandomSchedules"},
