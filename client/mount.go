@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"syscall"
 	"time"
 
+	"github.com/quillfern/snapws/internal/format/requestrecord"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -300,9 +302,15 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 	if response.GetNeedsAcknowledgement() {
 		_ = c.acknowledgeCommit(ctx, request) // The commit is saved in any case. After a failure, the next one reports it again.
 	} else if failure, _ := errors.AsType[*Error](err); failure != nil && failure.needsAcknowledgement {
-		if err := c.acknowledgeCommit(ctx, request); err != nil {
+		if acknowledgeErr := c.acknowledgeCommit(ctx, request); acknowledgeErr != nil {
 			// A later commit could still execute under this request's options, so the refusal is not final.
-			return CommitResult{}, newError(ErrOutcomeUnknown, "the executor may still hold the request (%s), which it had answered with: %s", err, failure)
+			err = newError(ErrOutcomeUnknown, "the executor may still hold the request (%s), which it had answered with: %s", acknowledgeErr, failure)
+		}
+	}
+	if errors.Is(err, ErrOutcomeUnknown) {
+		if recordErr := requestrecord.Write(request); recordErr != nil {
+			failure, _ := errors.AsType[*Error](err)
+			failure.Message += fmt.Sprintf("; only a repeat with the same options is sure to have its conditions, which cannot be recorded at %q: %s", path, recordErr)
 		}
 	}
 	return convertCommitResult(response), err

@@ -51,7 +51,7 @@ func (s *service) Checkpoint(ctx context.Context, request *pb.CheckpointRequest)
 // checkpointMount stores an acquired mount that has no pending commit, and returns the tree that it captured.
 // With skipsSaved, it returns no response for a mount without unsaved work.
 func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Duration, skipsSaved bool) (_ *pb.CheckpointResponse, tree manifest.Tree, _ error) {
-	if err := s.recoverMount(ctx, m); err != nil {
+	if err := s.recoverRequests(ctx, m); err != nil {
 		return nil, tree, err
 	}
 	capture, err := flushIfPossible(s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {

@@ -37,6 +37,8 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	defer cancel()
 	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		slog.Debug("the changes of a pending commit are listed as unsaved", "error", err)
+	} else if err := s.adoptRecords(m); err != nil {
+		slog.Debug("the next commit adopts the recorded requests", "error", err)
 	}
 	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)
 	if err != nil {
@@ -68,7 +70,7 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 			m.release()
 		}
 	}()
-	recoveryErr := s.recoverMount(ctx, m)
+	recoveryErr := s.recoverRequests(ctx, m)
 	if m.isRemoved {
 		return nil, recoveryErr
 	}
@@ -214,7 +216,7 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 		return nil, err
 	}
 	defer m.release()
-	if err := s.recoverMount(ctx, m); err != nil {
+	if err := s.recoverRequests(ctx, m); err != nil {
 		return nil, err
 	}
 	if request.GetLive() {

@@ -733,7 +733,9 @@ type CommitOutcome struct {
 	// Only for CommitState.superseding: the sorted digests of the replayed changes that a commit may skip.
 	SkippableDigests [][]byte `protobuf:"bytes,5,rep,name=skippable_digests,json=skippableDigests,proto3" json:"skippable_digests,omitempty"`
 	// Only for CommitState.superseding: a commit of the whole mount has skipped them, so they no longer count as unsaved work.
-	IsSkipped     bool `protobuf:"varint,6,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
+	IsSkipped bool `protobuf:"varint,6,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
+	// Has only the preconditions of the request. It is unset if they are unknown.
+	Preconditions *CommitRequest `protobuf:"bytes,7,opt,name=preconditions,proto3" json:"preconditions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *CommitOutcome) GetIsSkipped() bool {
 	return false
 }
 
+func (x *CommitOutcome) GetPreconditions() *CommitRequest {
+	if x != nil {
+		return x.Preconditions
+	}
+	return nil
+}
+
 // A commit that is not applied, and whose caller has acknowledged no answer.
 type OpenRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -820,8 +829,10 @@ type OpenRequest struct {
 	Conflict *Error `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// Its request_key is that of an earlier request, so its changes can include work that the key does not name.
 	HasInheritedKey bool `protobuf:"varint,4,opt,name=has_inherited_key,json=hasInheritedKey,proto3" json:"has_inherited_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The executor never received the request, and its client could not record its conditions.
+	HasUnknownConditions bool `protobuf:"varint,5,opt,name=has_unknown_conditions,json=hasUnknownConditions,proto3" json:"has_unknown_conditions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
@@ -878,6 +889,13 @@ func (x *OpenRequest) GetConflict() *Error {
 func (x *OpenRequest) GetHasInheritedKey() bool {
 	if x != nil {
 		return x.HasInheritedKey
+	}
+	return false
+}
+
+func (x *OpenRequest) GetHasUnknownConditions() bool {
+	if x != nil {
+		return x.HasUnknownConditions
 	}
 	return false
 }
@@ -1185,7 +1203,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xf4\x01\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xb4\x02\n" +
 	"\rCommitOutcome\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x125\n" +
@@ -1194,12 +1212,14 @@ const file_mount_proto_rawDesc = "" +
 	"\ato_fork\x18\x04 \x01(\tR\x06toFork\x12+\n" +
 	"\x11skippable_digests\x18\x05 \x03(\fR\x10skippableDigests\x12\x1d\n" +
 	"\n" +
-	"is_skipped\x18\x06 \x01(\bR\tisSkipped\"\xc6\x01\n" +
+	"is_skipped\x18\x06 \x01(\bR\tisSkipped\x12>\n" +
+	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\"\xfc\x01\n" +
 	"\vOpenRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
 	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\x12*\n" +
-	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\"\xcf\x03\n" +
+	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
+	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\"\xcf\x03\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1280,18 +1300,19 @@ var file_mount_proto_depIdxs = []int32{
 	11, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
 	18, // 17: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
 	20, // 18: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	21, // 19: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	20, // 20: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	2,  // 21: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	5,  // 22: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	6,  // 23: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	5,  // 24: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	8,  // 25: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 19: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	21, // 20: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	20, // 21: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	2,  // 22: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	5,  // 23: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	6,  // 24: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	5,  // 25: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	8,  // 26: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }

@@ -161,3 +161,28 @@ def test_keyed_run_does_not_save_a_replayed_step(client, workspace):
         client.run(workspace, commit_step, commit={"request_id": "job", "replayed_changes": "refuse"})
     result = client.run(workspace, commit_step, commit={"request_id": "job"})
     assert (result.changed, result.generation) == (False, first.generation)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize(
+    ("options", "expected_error"),
+    [({"require_unchanged": ["input"]}, snapws.ConflictError), ({"to_fork": "fork"}, snapws.InvalidArgumentError)],
+)
+def test_plain_commit_after_an_unstored_request(
+    socket, client, workspace, monkeypatch, is_async, options, expected_error
+):
+    def drop_request(_exchange):
+        raise snapws.OutcomeUnknownError("no reply")
+        yield
+
+    mount = client.mount(workspace)
+    write_output(mount)
+    change_file(client, workspace, "input")
+    async_client = snapws.AsyncClient(socket)
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_request)
+        with pytest.raises(snapws.OutcomeUnknownError):
+            asyncio.run(async_client.commit(mount.path, **options)) if is_async else mount.commit(**options)
+    with pytest.raises(expected_error):
+        mount.commit()
+    assert mount.commit().skipped == []

@@ -153,6 +153,9 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 	pending := l.state.GetPending()
 	command := pending.GetCommand()
 	outcome := &pb.CommitOutcome{RequestKey: command.GetRequestKey(), ToFork: command.GetCreateWorkspace().GetName()}
+	if request := l.state.GetOpenRequest().GetRequest(); request != nil {
+		outcome.Preconditions = &pb.CommitRequest{RequireUnchanged: request.GetRequireUnchanged(), RequireHead: request.GetRequireHead()}
+	}
 	update := mountstore.Update{State: l.newState(), RequestKey: command.GetRequestKey()}
 	var err error
 	switch {

@@ -11,6 +11,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/requestrecord"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -22,6 +23,7 @@ import (
 // Invariants:
 //
 //   - A request with options is synced before its capture. While it is open, the next commit executes under its options, or reports its conflict.
+//   - If it never arrived, its client's record opens it before the next commit, rebase or checkpoint (unstoredrequest.go).
 //   - Preconditions hold for the generation that the mount showed when they arrived, so after a rebase the request is refused.
 //   - The outcome of a replay or of a commit to a fork is the whole answer to the next commit.
 //   - After a replay of another mount's commit, no commit saves the changes that it covers unless it asks to (superseding.go).
@@ -49,7 +51,11 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 		return Answer{response, err, err == nil && isOpen}
 	}
 	earlier, lacksOptions, ownKey := l.state.GetUnreported(), false, request.GetRequestKey()
-	if open != nil {
+	if open.GetHasUnknownConditions() {
+		if !requestrecord.HasConditions(request) {
+			return Answer{nil, l.newUnknownConditionsError(), true}
+		}
+	} else if open != nil {
 		if err := l.checkOpenRequest(ctx, open, request); err != nil {
 			return Answer{nil, addEarlierOutcome(err, earlier), true}
 		}

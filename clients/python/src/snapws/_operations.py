@@ -25,6 +25,7 @@ from ._protocol import (
     UnimplementedCallError,
     encode_duration,
 )
+from ._request_record import write_request_record
 from .errors import (
     InvalidArgumentError,
     NotFoundError,
@@ -372,13 +373,17 @@ def commit(
         if not request["paths"]:
             raise InvalidArgumentError("paths is empty; pass None to commit every change")
     try:
-        response = yield Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
-    except SnapwsError as error:
-        if error._needs_acknowledgement and not (yield Shielded(_acknowledge_commit(request), error, is_bounded=True)):
-            # A later commit could still execute under this request's options, so the refusal is not final.
-            raise OutcomeUnknownError(
-                f"the executor may still hold the request, which it had answered with: {error}"
-            ) from error
+        response = yield from _send_commit(
+            Call("Commit" if paths is None else "CommitPaths", request, is_mutation=True)
+        )
+    except GeneratorExit:
+        raise
+    except BaseException as error:
+        if not isinstance(error, SnapwsError) or isinstance(error, OutcomeUnknownError):
+            try:
+                write_request_record(request)
+            except OSError as record_error:
+                error.add_note(f"only a repeat with the same arguments is sure to have its conditions: {record_error}")
         raise
     result = _decode_commit(response)
     if response.get("needsAcknowledgement"):
@@ -390,6 +395,21 @@ def commit(
             note_committed(interruption, result.generation if result.changed else 0)
             raise
     return result
+
+
+def _send_commit(call: Call) -> Operation[Message]:
+    try:
+        response: Message = yield call
+    except SnapwsError as error:
+        if error._needs_acknowledgement and not (
+            yield Shielded(_acknowledge_commit(call.message), error, is_bounded=True)
+        ):
+            # A later commit could still execute under this request's options, so the refusal is not final.
+            raise OutcomeUnknownError(
+                f"the executor may still hold the request, which it had answered with: {error}"
+            ) from error
+        raise
+    return response
 
 
 def _acknowledge_commit(request: Message) -> Operation[bool]:

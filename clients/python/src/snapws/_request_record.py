@@ -1,0 +1,35 @@
+"""The record of a commit's conditions that a client leaves at the mount, if the executor may not have stored them."""
+
+import base64
+import contextlib
+import hashlib
+import json
+import os
+
+from ._protocol import Message
+
+_NAME_PREFIX = "user.snapws.commit."
+_CONDITION_FIELDS = ("requestKey", "toFork", "requireHead", "requireUnchanged")
+_RECORDED_FIELDS = ("directory", "requestKey", "paths", "merge", "requireHead", "requireUnchanged")
+_MAX_MESSAGE_BYTES = 1024
+"""It keeps a message from displacing the conditions: ext4 has 4 KiB for all attributes of a directory."""
+
+
+def write_request_record(request: Message) -> None:
+    """Record a CommitRequest that has conditions. An empty record stands for one whose conditions it cannot hold."""
+    if not any(request[field] for field in _CONDITION_FIELDS):
+        return
+    record = {field: request[field] for field in _RECORDED_FIELDS if request.get(field)}
+    if len(json.dumps(request["message"])) <= _MAX_MESSAGE_BYTES:
+        record["message"] = request["message"]
+    directory = base64.b64decode(request["directory"])
+    if not request["toFork"]:
+        with contextlib.suppress(OSError):
+            _set_attribute(directory, record)
+            return
+    _set_attribute(directory, {})
+
+
+def _set_attribute(directory: bytes, record: Message) -> None:
+    value = json.dumps(record).encode()
+    os.setxattr(directory, _NAME_PREFIX + hashlib.sha256(value).hexdigest()[:16], value)  # Repeats share a name.

@@ -1,0 +1,69 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/requestrecord"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// recoverRequests is recoverMount for the calls that can save, move or copy the mount's changes. It then adopts the requests
+// that clients have recorded at the mount's root, unless a commit is pending.
+func (s *service) recoverRequests(ctx context.Context, m *mount) error {
+	if err := s.recoverMount(ctx, m); err != nil || m.commitState.HasPending() {
+		return err
+	}
+	if err := s.adoptRecords(m); err != nil {
+		return fmt.Errorf("read the commit requests that are recorded at %q: %w", m.directory, err)
+	}
+	return nil
+}
+
+func (s *service) adoptRecords(m *mount) error {
+	// This call opens nothing, so a mount without attributes costs no more.
+	if length, _ := unix.Llistxattr(m.directory, nil); length <= 0 {
+		return nil
+	}
+	root, err := unix.Open(m.directory, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
+	var status unix.Stat_t
+	if err := unix.Fstat(root, &status); err != nil || !m.snapshot.OwnsDirectory(snapshot.FileID{Device: status.Dev, Inode: status.Ino}) {
+		return err
+	}
+	records, err := requestrecord.Read(root)
+	if err != nil {
+		return err
+	}
+	// A record without conditions may stand for one of the others, so it comes last.
+	for _, hasConditions := range []bool{true, false} {
+		for _, name := range slices.Sorted(maps.Keys(records)) {
+			if record := records[name]; requestrecord.HasConditions(record) == hasConditions && s.isOwnRecord(m, record) {
+				if err := m.commitState.AdoptRequest(record); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	for name := range records {
+		if err := unix.Fremovexattr(root, name); err != nil && !errors.Is(err, unix.ENODATA) {
+			return err
+		}
+	}
+	return nil
+}
+
+// isOwnRecord excludes a request that the executor would have refused, and one that `cp -a` has copied from another mount.
+func (s *service) isOwnRecord(m *mount, record *pb.CommitRequest) bool {
+	named := s.mounts.get(string(record.GetDirectory()))
+	return (named == nil || named == m) && validateCommit(record) == nil
+}

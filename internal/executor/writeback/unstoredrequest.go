@@ -1,0 +1,64 @@
+package writeback
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/format/requestrecord"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// AdoptRequest opens a request whose caller got outcome_unknown, unless the state has it already. No commit may be pending.
+// A record without conditions stands for a request whose conditions are unknown.
+func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
+	open, outcome, key := l.state.GetOpenRequest(), l.state.GetUnreported(), record.GetRequestKey()
+	if key != "" {
+		if response, err := l.store.GetResponse(l.mountID, key); response != nil || err != nil {
+			return err
+		}
+	}
+	record = proto.CloneOf(record)
+	record.Directory = nil
+	state := l.newState()
+	switch {
+	case outcome != nil && isOutcomeOf(outcome, record):
+		return nil
+	case open == nil:
+		state.OpenRequest = &pb.OpenRequest{
+			Request: record, ShownGeneration: uint64(l.GetShownGeneration()), HasUnknownConditions: !requestrecord.HasConditions(record),
+		}
+	case open.GetRequest().GetToFork() != "":
+		return nil // The next commit saves nothing to the workspace.
+	default:
+		state.OpenRequest = proto.CloneOf(open)
+		state.OpenRequest.Request = inheritOptions(open.GetRequest(), record)
+	}
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// isOutcomeOf reports whether outcome is that of record, or of a request with at least its conditions.
+func isOutcomeOf(outcome *pb.CommitOutcome, record *pb.CommitRequest) bool {
+	if key := record.GetRequestKey(); key != "" {
+		return key == outcome.GetRequestKey()
+	}
+	return hasPreconditionsOf(outcome.GetPreconditions(), record)
+}
+
+// hasPreconditionsOf reports whether request has each precondition of other.
+func hasPreconditionsOf(request, other *pb.CommitRequest) bool {
+	isRequired := map[string]bool{}
+	for _, path := range request.GetRequireUnchanged() {
+		isRequired[string(path)] = true
+	}
+	isMissing := func(path []byte) bool { return !isRequired[string(path)] }
+	return (request.GetRequireHead() || !other.GetRequireHead()) && !slices.ContainsFunc(other.GetRequireUnchanged(), isMissing)
+}
+
+func (l *CommitState) newUnknownConditionsError() error {
+	return apierror.New(apierror.InvalidArgument, "an earlier commit of %q ended with outcome_unknown before the executor had stored its "+
+		"fork target or its preconditions, and was not applied; repeat that one with its options, or the next commit saves the changes unconditionally",
+		l.record.GetDirectory())
+}

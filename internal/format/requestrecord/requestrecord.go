@@ -1,0 +1,87 @@
+// Package requestrecord lets a client leave the conditions of a commit with its mount, when the executor may not have stored them.
+//
+// A record is an extended attribute of the mount's root. Its value is a CommitRequest in Connect's JSON encoding,
+// or an empty one for a request whose conditions it cannot hold. The Python client writes the same format.
+package requestrecord
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+const (
+	namePrefix = "user.snapws.commit."
+	// maxMessageBytes keeps a message from displacing the conditions: ext4 has 4 KiB for all attributes of a directory.
+	maxMessageBytes = 1024
+	// maxAttributeBytes is the kernel's limit for a value, and for a list of names.
+	maxAttributeBytes = 64 << 10
+)
+
+// HasConditions reports whether request has an option whose absence could make a commit save what request would not.
+func HasConditions(request *pb.CommitRequest) bool {
+	return request.GetRequestKey() != "" || request.GetToFork() != "" || request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0
+}
+
+// selectFields returns what a record may hold. A run can write one, so that excludes the author, a fork and all permissions but a merge.
+func selectFields(request *pb.CommitRequest) *pb.CommitRequest {
+	selected := &pb.CommitRequest{
+		Directory: request.GetDirectory(), RequestKey: request.GetRequestKey(), Paths: request.GetPaths(), Merge: request.GetMerge(),
+		RequireUnchanged: request.GetRequireUnchanged(), RequireHead: request.GetRequireHead(),
+	}
+	if len(request.GetMessage()) <= maxMessageBytes {
+		selected.Message = request.GetMessage()
+	}
+	return selected
+}
+
+// Write records request at its directory, if it has conditions.
+func Write(request *pb.CommitRequest) error {
+	if !HasConditions(request) {
+		return nil
+	}
+	setAttribute := func(record *pb.CommitRequest) error {
+		value, err := protojson.Marshal(record)
+		if err != nil {
+			return err
+		}
+		// Repeats of one request share a name.
+		return unix.Setxattr(string(request.GetDirectory()), fmt.Sprintf("%s%.8x", namePrefix, sha256.Sum256(value)), value, 0)
+	}
+	if request.GetToFork() == "" && setAttribute(selectFields(request)) == nil {
+		return nil
+	}
+	return setAttribute(&pb.CommitRequest{})
+}
+
+// Read returns the records of an open directory by name. It takes one that it cannot decode for an empty one.
+func Read(directory int) (map[string]*pb.CommitRequest, error) {
+	buffer := make([]byte, maxAttributeBytes)
+	length, err := unix.Flistxattr(directory, buffer)
+	if errors.Is(err, unix.E2BIG) {
+		return nil, nil // Only a run adds so many, and it must not make the mount unsavable.
+	} else if err != nil {
+		return nil, fmt.Errorf("list the extended attributes: %w", err)
+	}
+	records := map[string]*pb.CommitRequest{}
+	for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
+		if !strings.HasPrefix(name, namePrefix) {
+			continue
+		}
+		if length, err = unix.Fgetxattr(directory, name, buffer); err != nil {
+			return nil, fmt.Errorf("read extended attribute %q: %w", name, err)
+		}
+		record := &pb.CommitRequest{}
+		if (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(buffer[:length], record) != nil {
+			record.Reset()
+		}
+		records[name] = selectFields(record)
+	}
+	return records, nil
+}

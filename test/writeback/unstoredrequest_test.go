@@ -1,0 +1,107 @@
+package writeback
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// newClientWithoutExecutor returns a client whose requests are received and dropped, as by an executor that dies at that moment.
+func newClientWithoutExecutor(t *testing.T, cluster *testcluster.Cluster) *client.Client {
+	path := cluster.NewPath()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", path)
+	require.NoError(t, err)
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return client.New(path)
+}
+
+func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		droppingClient := newClientWithoutExecutor(t, cluster)
+		manyPreconditions := client.CommitOptions{}
+		for index := range 6000 {
+			manyPreconditions.RequireUnchanged = append(manyPreconditions.RequireUnchanged, fmt.Sprintf("input-%d", index))
+		}
+		// Each case gets a mount with a change.
+		for name, test := range map[string]func(w *workspace, r *run){
+			"broken precondition": func(w *workspace, r *run) {
+				w.change("echo 2 > input")
+				r.commitWithoutReply(droppingClient, guardedJob).commitWithoutReply(droppingClient, guardedJob)
+				require.Equal(w.t, []string{"input"}, listConflictPaths(r.failCommit(plain, client.ErrConflict)))
+				require.Empty(w.t, r.commit(plain).Skipped, "the refusal was acknowledged")
+			},
+			"rebase": func(w *workspace, r *run) {
+				w.change("echo 2 > input")
+				r.commitWithoutReply(droppingClient, guardedJob).rebase(client.RebaseOptions{})
+				r.failCommit(plain, client.ErrConflict)
+			},
+			"checkpoint": func(w *workspace, r *run) {
+				w.change("echo 2 > input")
+				checkpoint, err := r.client.Checkpoint(w.t.Context(), r.commitWithoutReply(droppingClient, guardedJob).Path, client.CheckpointOptions{})
+				require.NoError(w.t, err)
+				w.mountWith(0, client.MountOptions{Checkpoint: checkpoint.ID}).failCommit(plain, client.ErrConflict)
+			},
+			"key and message": func(w *workspace, r *run) {
+				r.commitWithoutReply(droppingClient, guardedJob).commit(plain)
+				newest := w.readLog()[0]
+				require.Equal(w.t, []string{guardedJob.RequestID, guardedJob.Message}, []string{newest.RequestID, newest.Message})
+			},
+			"repeat of an acknowledged commit": func(w *workspace, r *run) {
+				r.commit(guardedJob)
+				result := r.commitWithoutReply(droppingClient, guardedJob).execute("echo 1 > later").commit(plain)
+				require.Equal(w.t, []bool{true, false}, []bool{result.Changed, result.Replayed})
+			},
+			"fork": func(w *workspace, r *run) {
+				toFork := client.CommitOptions{ToFork: w.name + "-fork"}
+				r.commitWithoutReply(droppingClient, toFork).failCommit(plain, client.ErrInvalidArgument)
+				require.Equal(w.t, toFork.ToFork, r.commitWithoutReply(droppingClient, toFork).commit(toFork).Workspace)
+				require.Len(w.t, w.readLog(), 1)
+			},
+			"more preconditions than an attribute holds": func(w *workspace, r *run) {
+				r.commitWithoutReply(droppingClient, manyPreconditions).failCommit(plain, client.ErrInvalidArgument)
+				require.True(w.t, r.commitWithoutReply(droppingClient, manyPreconditions).commit(manyPreconditions).Changed)
+			},
+			"record that is copied to another mount": func(w *workspace, r *run) {
+				w.mount(0, "cp -a "+r.commitWithoutReply(droppingClient, guardedJob).Path+"/. .").commit(plain)
+				require.Empty(w.t, w.readLog()[0].RequestID)
+			},
+			"record with a fork and an author": func(w *workspace, r *run) {
+				require.NoError(w.t, unix.Setxattr(r.Path, "user.snapws.commit.0", []byte(`{"requireHead": true, "toFork": "other", "author": "other"}`), 0))
+				require.Equal(w.t, w.name, r.commit(plain).Workspace)
+				require.NotEqual(w.t, "other", w.readLog()[0].Author)
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				w := newWorkspace(t, cluster, "echo 1 > input")
+				test(w, w.mount(0, "cp input output"))
+			})
+		}
+	})
+}
+
+func TestPlainCommitAfterAnExecutorDiedWithTheRequest(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w, executor := newWorkspace(t, cluster, "echo 1 > input"), cluster.Executors[0]
+		guarded, ordinary := w.mount(0, "cp input output"), w.mount(0, "echo 1 > other")
+		w.change("echo 2 > input")
+		executor.Pause()
+		testcluster.WaitUntil(t, "the commit is sent before its timeout, and exits 76", func() bool {
+			_, exitCode := cluster.RunCLI(executor, "commit", guarded.Path, "--require-unchanged", "input", "--timeout=1s")
+			return exitCode == 76
+		})
+		executor.Restart()
+		guarded.failCommit(plain, client.ErrConflict)
+		require.True(t, ordinary.commit(plain).Changed)
+	})
+}
