@@ -67,6 +67,9 @@ func (c *Client) putShard(ctx context.Context, member *pb.Member, header pack.Sh
 	if isLargeUpload(header) {
 		request.Header.Set("Expect", "100-continue") // Otherwise each refusal costs the link a full socket buffer.
 	}
+	if ctx.Value(listedKey{}) != nil {
+		request.Header.Set(ListedHeader, "1")
+	}
 	if ctx.Value(reserveKey{}) != nil {
 		request.Header.Set(ReserveHeader, "1")
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,12 +36,28 @@ func (d *shardDirectory) getOwner(shardID pack.ShardID) string {
 	return d.owners[shardID]
 }
 
-// EraseUnlistedShards returns once each file that exists at the call is deleted, belongs to a layout of the catalog,
+// waitForWrites returns once each shard that is locked at the call has been unlocked.
+func (d *shardDirectory) waitForWrites(ctx context.Context) error {
+	d.mutex.Lock()
+	shardIDs := slices.Collect(maps.Keys(d.isLocked))
+	d.mutex.Unlock()
+	for len(shardIDs) > 0 && wakeup(nil).wait(ctx, erasurePollInterval) {
+		d.mutex.Lock()
+		shardIDs = slices.DeleteFunc(shardIDs, func(shardID pack.ShardID) bool { return !d.isLocked[shardID] })
+		d.mutex.Unlock()
+	}
+	return ctx.Err()
+}
+
+// EraseUnlistedShards returns once each file that exists or is being written at the call is deleted, belongs to a layout of the catalog,
 // or is a pending upload of a workspace that purges does not name.
 func (s *Store) EraseUnlistedShards(ctx context.Context, purges *pb.ListPurgesResponse) error {
 	isPurged := map[string]bool{"": true}
 	for _, record := range purges.GetPurges() {
 		isPurged[packclient.EncodeOwner(record.GetWorkspaceId())], isPurged[packclient.EncodeOwner([]byte(record.GetName()))] = true, true
+	}
+	if err := s.shards.waitForWrites(ctx); err != nil {
+		return err
 	}
 	shardIDs, err := s.shards.listShards()
 	if err != nil {

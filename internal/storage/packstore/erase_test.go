@@ -2,16 +2,21 @@ package packstore_test
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -48,4 +53,56 @@ func TestErasureDeletesTheUploadsThatNoCommitNamesInTime(t *testing.T) {
 	require.NoError(t, committed.Read(t.Context(), cluster.Client))
 	_, err = cluster.Publish(abandoned, 0, abandonedRecords)
 	require.Equal(t, apierror.UploadExpired, apierror.From(err).Code)
+}
+
+func TestErasureCoversAReencodingInProgress(t *testing.T) {
+	// The first node stalls before its write begins, or in the middle of it.
+	for name, stalledByteCount := range map[string]int64{"before the write": 0, "during the write": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			cluster := packtest.Start(t, 3, packstore.Config{})
+			node, workspace := cluster.Nodes[0], cluster.CreateWorkspace(packtest.GenerateContent(1, 2<<20))
+			stalled, markStalled := context.WithCancel(t.Context())
+			resumed, resume := context.WithCancel(t.Context())
+			defer resume()
+			var writes sync.RWMutex
+			node.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+				if request.Method == http.MethodPut {
+					writes.RLock()
+					defer writes.RUnlock()
+					stall := stallingReader(func() { markStalled(); <-resumed.Done() })
+					request.Body = io.NopCloser(io.MultiReader(io.LimitReader(request.Body, stalledByteCount), stall, request.Body))
+				}
+				next.ServeHTTP(writer, request)
+			})
+			var reencoding sync.WaitGroup
+			reencoding.Go(func() { _ = cluster.Nodes[1].Store.MaintainCluster(t.Context(), workspace.ID); markStalled() })
+			<-stalled.Done()
+			raise := &pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{1, 2, 3}}
+			for _, operation := range []proto.Message{raise, &pb.DeleteWorkspace{Workspace: workspace.Name}} {
+				_, err := cluster.Submit(t.Context(), statetest.NewCommand(operation))
+				require.NoError(t, err)
+			}
+			cluster.AdvanceClock(time.Second)
+			require.Empty(t, cluster.ListPacks())
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if node.Store.EraseUnlistedShards(ctx, &pb.ListPurgesResponse{}) == nil {
+				require.Empty(t, node.Disk.ListFiles(), "the erasure has finished")
+			}
+			resume()
+			reencoding.Wait()
+			writes.Lock()
+			defer writes.Unlock()
+			require.Empty(t, node.Disk.ListFiles())
+		})
+	}
+}
+
+// stallingReader calls its function, and is empty.
+type stallingReader func()
+
+func (r stallingReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
 }

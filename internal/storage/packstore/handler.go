@@ -118,6 +118,12 @@ func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, 
 		usesReserve, check = false, func(header pack.ShardHeader, file io.ReaderAt) error {
 			return s.checkExecutorUpload(request.Context(), header, file)
 		}
+	} else if request.Header.Get(packclient.ListedHeader) != "" {
+		// The first check keeps even the temporary file from a node that has finished an erasure.
+		check = s.newListedCheck(request.Context())
+		if err := check(header, nil); err != nil {
+			return nil, err
+		}
 	}
 	clock, err := s.shards.writeShard(header, body, usesReserve, check, s.config.Replica.GetClock)
 	if err != nil {

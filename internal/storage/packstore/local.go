@@ -96,7 +96,7 @@ func (s *Store) rebuildShard(ctx context.Context, record *pb.Pack, header pack.S
 	if err != nil {
 		return fmt.Errorf("rebuild shard %s: %w", header.ID, err)
 	}
-	if err := s.shards.writeShardOfPack(layout, data, header, s.checkReplaceable, s.config.Replica.GetClock); err != nil {
+	if err := s.shards.writeShardOfPack(layout, data, header, s.newListedCheck(ctx), s.config.Replica.GetClock); err != nil {
 		return err
 	}
 	repairedShardCount.Inc()

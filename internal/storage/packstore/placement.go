@@ -161,7 +161,7 @@ func (s *Store) writeShards(ctx context.Context, record *pb.Pack, plan *placemen
 	if err != nil {
 		return nil, err
 	}
-	return s.putShards(ctx, plan, data)
+	return s.putShards(packclient.WithListedPack(ctx), plan, data)
 }
 
 // putShards makes the writes of plan, given the data of the whole pack.

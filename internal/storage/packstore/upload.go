@@ -2,6 +2,7 @@ package packstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -89,6 +90,21 @@ func (s *Store) checkReplaceable(header pack.ShardHeader, _ io.ReaderAt) error {
 		return apierror.New(apierror.AlreadyExists, "shard %s belongs to pack %s, not to pack %s", header.ID, storedID, header.PackID)
 	}
 	return err
+}
+
+// newListedCheck returns checkReplaceable for a shard that was computed from a pack of the catalog. It also fails if that pack has left
+// the catalog: an erasure covers only the files and the writes that it finds.
+func (s *Store) newListedCheck(ctx context.Context) fileCheck {
+	return func(header pack.ShardHeader, file io.ReaderAt) error {
+		record, err := readCatalog(s, func(catalog Catalog) (*pb.Pack, error) { return catalog.GetPack(header.PackID) })
+		if err == nil && record == nil { // This node may lag behind the sender.
+			record, err = s.ReadCurrentRecord(ctx, header.PackID)
+		}
+		if err == nil && record == nil {
+			return apierror.New(apierror.NotFound, "pack %s has left the catalog", header.PackID)
+		}
+		return cmp.Or(err, s.checkReplaceable(header, file))
+	}
 }
 
 // CheckUploadedPacks fails unless each of records, which the catalog lacks, describes a replicated pack that its holders have.
