@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/format"
@@ -63,7 +64,9 @@ func (s *service) readRevocations(knownIndex uint64) (revocationList, error) {
 
 // refuseRevoked leaves RemoveMember to check for itself, because a node may ask about its own removal until that is complete.
 func (s *service) refuseRevoked(next http.Handler) http.Handler {
-	guarded := s.replica.client.GetDenylist().Wrap(next)
+	denylist := s.replica.client.GetDenylist()
+	guarded := denylist.Wrap(next)
+	formerMembers := s.replica.WrapRevoked(guarded)
 	var isLoaded atomic.Bool
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A crash takes the state back, so a node that has just caught up may not have seen an old revocation yet.
@@ -71,9 +74,12 @@ func (s *service) refuseRevoked(next http.Handler) http.Handler {
 			isLoaded.Store(true)
 		}
 		isRemoval := request.URL.Path == pbconnect.StorageServiceRemoveMemberProcedure
-		if isRemoval && !transport.IsRelayed(request) {
+		switch peer := transport.GetPeer(request.Context()); {
+		case isRemoval && !transport.IsRelayed(request):
 			next.ServeHTTP(writer, request)
-		} else {
+		case peer.Role == identity.Storage && denylist.Check(peer) != nil:
+			formerMembers.ServeHTTP(writer, request)
+		default:
 			guarded.ServeHTTP(writer, request)
 		}
 	})

@@ -320,10 +320,19 @@ func (n *Node) addUser() bool {
 // Handler serves the other members, under "/consensus/". Only storage nodes may reach it.
 func (n *Node) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+streamPath, n.transport.checkPeer(n.transport.serveStream))
+	mux.Handle("POST "+streamPath, n.transport.newStreamHandler(false))
 	mux.Handle("POST "+snapshotOpenPath, n.transport.checkPeer(n.serveSnapshotOpen))
 	mux.Handle("POST "+snapshotTablePath, n.transport.checkPeer(n.serveSnapshotTable))
 	mux.Handle("POST "+checksumPath, n.transport.checkPeer(n.serveChecksum))
+	return mux
+}
+
+// WrapRevoked returns the handler for senders whose identity is revoked. It lets a former member learn of its removal, without which
+// members that were declared lost would go on as a second cluster. It acts on no message, and passes every other request to refuse.
+func (n *Node) WrapRevoked(refuse http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+streamPath, n.transport.newStreamHandler(true))
+	mux.Handle("/", refuse)
 	return mux
 }
 

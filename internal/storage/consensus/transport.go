@@ -247,7 +247,13 @@ func (t *transport) checkPeer(serve func(writer http.ResponseWriter, request *ht
 	}
 }
 
-func (t *transport) serveStream(writer http.ResponseWriter, request *http.Request, from uint64) error {
+func (t *transport) newStreamHandler(isRevoked bool) http.Handler {
+	return t.checkPeer(func(writer http.ResponseWriter, request *http.Request, from uint64) error {
+		return t.serveStream(writer, request, from, isRevoked)
+	})
+}
+
+func (t *transport) serveStream(writer http.ResponseWriter, request *http.Request, from uint64, isRevoked bool) error {
 	n := t.node
 	connection, _, err := http.NewResponseController(writer).Hijack() // the sender waits for the response, so nothing is buffered
 	if err != nil {
@@ -274,7 +280,7 @@ func (t *transport) serveStream(writer http.ResponseWriter, request *http.Reques
 	})
 	group.Go(func() error {
 		reader := bufio.NewReaderSize(connection, 64<<10)
-		envelope := replica.Message{From: from, To: n.config.NodeID, Address: request.Header.Get(headerAddress)}
+		envelope := replica.Message{From: from, To: n.config.NodeID, Address: request.Header.Get(headerAddress), IsRevoked: isRevoked}
 		for {
 			message, err := readFrame(reader, envelope)
 			if err != nil {
@@ -284,6 +290,8 @@ func (t *transport) serveStream(writer http.ResponseWriter, request *http.Reques
 		}
 	})
 	slog.Debug("a Raft stream ended", "member_id", from, "error", group.Wait())
-	n.post(n.lifetime, func() { n.core.SuspectMember(from) })
+	if !isRevoked {
+		n.post(n.lifetime, func() { n.core.SuspectMember(from) })
+	}
 	return nil
 }

@@ -56,6 +56,7 @@ type Message struct {
 	Address          string // of the remote member
 	Raft             *raftpb.Message
 	Control          *pb.ConsensusControl
+	IsRevoked        bool // the sender's identity is revoked
 }
 
 // Write is one update of stable storage. The driver makes writes durable in order, each field in the
@@ -163,7 +164,13 @@ func (r *Replica) Tick() {
 
 // Step handles a message from another member.
 func (r *Replica) Step(message Message) {
-	if !r.authenticateBoot(message) {
+	if message.IsRevoked && !r.isRemoved(message.From) || !r.authenticateBoot(message) {
+		return
+	}
+	if message.IsRevoked {
+		if message.Raft != nil || message.Control.GetPoll() != nil {
+			r.sendReport(message.From, 0) // tells the sender that it is no longer a member
+		}
 		return
 	}
 	if message.Raft != nil {
