@@ -181,11 +181,15 @@ func (c *Collector) Collect(ctx context.Context, name string) (freedBytes int64,
 	// One workspace's failure does not stop the others.
 	var group errgroup.Group
 	for _, workspace := range workspaces {
-		if err = c.forcedSlots.Acquire(ctx, 1); err != nil {
+		slotCount := int64(1)
+		if reserve, ok := c.indexes.(ReserveUploader); ok && reserve.HasFullMember() {
+			slotCount = maxForcedPasses // Concurrent passes would each use a part of the space that one of them needs.
+		}
+		if err = c.forcedSlots.Acquire(ctx, slotCount); err != nil {
 			break
 		}
 		group.Go(func() error {
-			defer c.forcedSlots.Release(1)
+			defer c.forcedSlots.Release(slotCount)
 			if err := c.forcePass(ctx, id.Workspace(workspace.GetId()), &freed); err != nil {
 				return fmt.Errorf("collect workspace %q: %w", workspace.GetName(), err)
 			}

@@ -18,6 +18,7 @@ const maxReserveRoundBytes = 8 << 20
 type ReserveUploader interface {
 	UploadToReserve(ctx context.Context, refs []chunk.Ref, read packclient.ReadFunc) ([]*pb.Pack, error)
 	CheckUploadSpace() error
+	HasFullMember() bool
 }
 
 type uploadFunc = func(context.Context, []chunk.Ref, packclient.ReadFunc) ([]*pb.Pack, error)

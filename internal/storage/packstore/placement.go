@@ -133,6 +133,13 @@ func (s *Store) improvePacks(ctx context.Context, jobs *jobGroup, isForced func(
 // executePlan writes the new shards, then swaps the record. The old shards stay until the sweep
 // sees that swap, so a crash at any step leaves the pack durable.
 func (s *Store) executePlan(ctx context.Context, record *pb.Pack, plan *placementPlan) error {
+	if plan.usesReserve {
+		if err := s.reserveLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.reserveLock.Release(1)
+		defer s.returnReserves(ctx)
+	}
 	receipts, err := s.writeShards(ctx, record, plan)
 	next, membership := plan.layout.ToProto(slices.Concat(plan.kept, receipts)), s.config.Replica.GetMembership()
 	// A new shard is intact, so it can replace any old one. A mere drop could leave only damaged ones.
@@ -144,13 +151,19 @@ func (s *Store) executePlan(ctx context.Context, record *pb.Pack, plan *placemen
 		_, err = s.config.Replica.Submit(ctx, &pb.Command{Operation: &pb.Command_UpdatePack{UpdatePack: &pb.UpdatePack{Pack: next}}})
 	}
 	if err != nil {
+		if plan.layout.ID != id.Layout(record.GetLayoutId()) {
+			s.dropLayout(ctx, plan.layout)
+		}
 		return fmt.Errorf("place pack %s: %w", plan.layout.PackID, err)
-	}
-	if plan.usesReserve {
-		s.returnReserves(ctx)
 	}
 	placementCount.Inc()
 	return nil
+}
+
+// dropLayout lets the next sweep delete the shards of a failed re-encoding. Apply spares a layout that has reached the catalog.
+func (s *Store) dropLayout(ctx context.Context, layout pack.Layout) {
+	drop := &pb.DropUploads{Layouts: []*pb.UploadedLayout{{PackId: layout.PackID.Bytes(), LayoutId: layout.ID.Bytes()}}}
+	_, _ = s.config.Replica.Submit(ctx, &pb.Command{Operation: &pb.Command_DropUploads{DropUploads: drop}}) // Otherwise their receipts expire.
 }
 
 func (s *Store) writeShards(ctx context.Context, record *pb.Pack, plan *placementPlan) ([]*pb.Shard, error) {

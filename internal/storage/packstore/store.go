@@ -117,8 +117,10 @@ type Store struct {
 	bootClock *int64
 	// localLock and placementLock each admit one pass.
 	localLock, placementLock, jobSlots *semaphore.Weighted
-	localWakeup, placementWakeup       wakeup
-	pacer                              *backgroundPacer
+	// reserveLock admits one re-encoding to the reserves, until they are returned.
+	reserveLock                  *semaphore.Weighted
+	localWakeup, placementWakeup wakeup
+	pacer                        *backgroundPacer
 }
 
 // Open prepares the directory. It does not use config.Replica.
@@ -133,7 +135,7 @@ func Open(config Config) (*Store, error) {
 		config: config, admission: newAdmission(), peers: peerMonitor{states: map[uint64]peerState{}},
 		indexes: newIndexCache(), verificationSlots: semaphore.NewWeighted(maxConcurrentVerifications), invalidRecordWarnings: rate.Sometimes{Interval: time.Hour},
 		localLock: semaphore.NewWeighted(1), placementLock: semaphore.NewWeighted(1), jobSlots: semaphore.NewWeighted(maxConcurrentJobs),
-		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1),
+		localWakeup: make(wakeup, 1), placementWakeup: make(wakeup, 1), reserveLock: semaphore.NewWeighted(1),
 		pacer: newBackgroundPacer(cmp.Or(config.ReencodeRate, DefaultReencodeRate)),
 	}
 	var err error

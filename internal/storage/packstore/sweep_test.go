@@ -1,14 +1,18 @@
 package packstore_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/internal/storage/state"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 func TestSweepKeepsTheShardsOnSwappedDisks(t *testing.T) {
@@ -51,5 +55,28 @@ func TestInvalidRecordStopsNoScan(t *testing.T) {
 	cluster.Maintain()
 	require.True(t, cluster.Nodes[1].Store.IsRepaired())
 	cluster.Nodes[2].Intercept(packtest.Drop)
+	require.NoError(t, workspace.Read(t.Context(), cluster.Client))
+}
+
+func TestFailedReencodingLeavesNoShards(t *testing.T) {
+	cluster := packtest.Start(t, 3, packstore.Config{})
+	_, err := cluster.Submit(t.Context(), statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, PolledMemberIds: []uint64{1, 2, 3}}))
+	require.NoError(t, err)
+	cluster.BeforeApply = func(command *pb.Command) error {
+		if command.GetUpdatePack() != nil {
+			return errors.New("no quorum")
+		}
+		return nil
+	}
+	workspace := cluster.CreateWorkspace(packtest.GenerateContent(1, 1<<20))
+	require.Error(t, cluster.Nodes[0].Store.MaintainCluster(t.Context(), workspace.ID))
+	layoutID := id.Layout(cluster.ListPacks()[0].GetLayoutId())
+	for _, node := range cluster.Nodes {
+		_, err := cluster.Nodes[0].Client.GetService(node.GetMember()).MaintainStore(t.Context(), &pb.MaintainStoreRequest{Sweep: true})
+		require.NoError(t, err)
+		for name := range node.Disk.ListFiles() {
+			require.Contains(t, name, layoutID.String())
+		}
+	}
 	require.NoError(t, workspace.Read(t.Context(), cluster.Client))
 }
