@@ -39,10 +39,14 @@ func (s *service) RemoveMember(ctx context.Context, request *pb.RemoveMemberRequ
 			return nil, err
 		}
 	}
+	// A tick records the members, and revokes those of the last record that have left.
+	tick := &pb.Command{Operation: &pb.Command_Tick{Tick: &pb.Tick{KeepSettings: true}}}
+	if isMember {
+		_, _ = s.appendOwnCommand(ctx, tick) // The member may have joined since the last one. If the log takes no entry, the removal fails too.
+	}
 	progress, err := s.members.RemoveMember(ctx, request)
 	if err == nil && progress.GetWaitingFor() == "" && request.GetName() != "" && s.replica.isActive(format.StateVersion2) {
-		// A tick revokes the members that have left.
-		err = s.enforceRevocations(ctx, &pb.Command{Operation: &pb.Command_Tick{Tick: &pb.Tick{KeepSettings: true}}})
+		err = s.enforceRevocations(ctx, tick)
 	}
 	return progress, err
 }
