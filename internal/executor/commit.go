@@ -290,7 +290,14 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 		}
 		return cmp.Or(storing.Wait(), next.checkCopiedBytes())
 	}
-	return plan.Skipped, s.mountSnapshot(ctx, next, spec)
+	if err := s.mountSnapshot(ctx, next, spec); err != nil {
+		return nil, err
+	}
+	// The rebase is complete, so a failure must not be reported as one that left the mount as it was.
+	if err := next.commitState.RecordFileIDs(context.WithoutCancel(ctx), plan.Changes, s.newSinglePassCapture(next)); err != nil {
+		slog.Warn("only their content identifies the changed files of a rebased mount after a move", "directory", m.directory, "error", err)
+	}
+	return plan.Skipped, nil
 }
 
 func (s *service) HoldReservation(ctx context.Context, request *pb.HoldReservationRequest, stream *connect.ServerStream[pb.HoldReservationResponse]) error {

@@ -242,7 +242,6 @@ func (s *service) newSpec(i *instance) snapshot.Spec {
 	return snapshot.Spec{
 		ID: i.id, Target: string(record.GetDirectory()), Base: i.view, ReadOnly: record.GetReadOnly(), HasDeadLower: record.GetLazy(),
 		UID: record.GetOwner().GetUid(), GID: record.GetOwner().GetGid(), SizeLimit: sizeLimit,
-		TracksFiles: writeback.TracksFiles(record.GetWorkspace().GetRules()),
 		// A resumed mount starts with changes even if it is read-only, and can inherit exempt bytes.
 		IsUpdatable: len(record.GetCgroup()) > 0 || record.GetCheckpoint() != "", ExemptBytes: i.commitState.GetRebased().GetExemptBytes(),
 		Caller: snapshot.Credentials{UID: record.GetCreator().GetUid(), GID: record.GetCreator().GetGid(), Groups: record.GetCreatorGroups()},

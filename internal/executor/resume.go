@@ -89,10 +89,11 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 		}
 		return err
 	}
-	capture := s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
-		return next.snapshot.Capture(ctx, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})
-	})
+	capture := s.newSinglePassCapture(next)
 	if err := cmp.Or(next.checkCopiedBytes(), checkVisibleToCaller(ctx, spec.Target), plan.Inherit(ctx, capture)); err != nil {
+		return err
+	}
+	if err := next.commitState.RecordFileIDs(ctx, plan.Changes, capture); err != nil {
 		return err
 	}
 	if err := inheritTornFiles(ctx, capture, description.GetTornPaths()); err != nil {
@@ -100,6 +101,13 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	}
 	s.recoverRebasedView(ctx, next)
 	return s.store.Add(next.id, record)
+}
+
+// newSinglePassCapture returns the function that captures all of a new instance, whatever is being written.
+func (s *service) newSinglePassCapture(i *instance) writeback.CaptureFunc {
+	return s.limitCapture(func(ctx context.Context) (*snapshot.Capture, error) {
+		return i.snapshot.Capture(ctx, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})
+	})
 }
 
 // inheritTornFiles makes a resumed mount refuse to save the files at paths, as the original does.

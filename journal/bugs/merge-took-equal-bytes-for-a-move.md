@@ -7,6 +7,6 @@ Likewise `rebase --ours` for the scratch file deleted upstream's unrelated new f
 
 **Fix.** A move must also keep the modification time, and a choice never drops a member of an atomic group as a move's target. A later test found that `union` then joined a real move whose time storage had advanced. Such new files now conflict.
 
-**Cost.** The same move on both sides conflicts if one side copied the file, or if its time was advanced past a build output.
+**Cost.** The same move on both sides conflicts if one side copied the file, or if its time was advanced past a build output, unless the later run's file still has the source's inode.
 
 **Tests.** `TestEqualContentAloneIsNoMove` and `TestChoiceKeepsAnUnrelatedFileOfEqualContent` in `test/writeback`.

@@ -14,7 +14,7 @@ It also missed moves of atomic groups, moves onto an existing output, a rebase a
 
 **Second attempt.** Another tester found that a saved output left its directory's deletions omitted, which made the delta invalid, and that bytecode or a rebuilt page counted as the move of a similar deleted file.
 Those are fixed, equal bytes count at any time, and inodes are tracked under regenerable rules.
-A rotation at first needed only equal bytes and time, which a third tester showed to match a build's `cp -p`; it now needs the inode too. [Some moves are still missed](moves-under-path-rules-are-missed.md).
+A rotation at first needed only equal bytes and time, which a third tester showed to match a build's `cp -p`; it now needs the inode too. [The inode now decides](moves-under-path-rules-are-missed.md).
 
 **Rejected.** Omitting no new output of a commit that deletes a file needs no heuristic, but two runs that build at once would then conflict whenever one deletes a source. Restoring the omitted directory for every file in the rebase. Its `CACHEDIR.TAG` was omitted too, so its files would then be saved as sources.
 

@@ -363,12 +363,14 @@ type SavedPath struct {
 	Role ChangeRole `protobuf:"varint,11,opt,name=role,proto3,enum=snapws.v1.ChangeRole" json:"role,omitempty"`
 	// A rebase gave the file this modification time, which storage lacks and which is not a change.
 	HasLocalTime bool `protobuf:"varint,12,opt,name=has_local_time,json=hasLocalTime,proto3" json:"has_local_time,omitempty"`
-	// Identifies the mount's directory that had this path, so that a later one can be told from it. 0 stands for the base's.
+	// Identifies the mount's directory or file that had this path, so that a later one can be told from it. 0 stands for the base's.
 	DirectoryId uint64 `protobuf:"fixed64,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// A checkpoint has copied the path's uncommitted change: see CheckpointedChange.
 	ChangeSetId []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
 	// Identifies the content that this change had when the mount resumed it.
 	ResumedDigest []byte `protobuf:"bytes,60,opt,name=resumed_digest,json=resumedDigest,proto3" json:"resumed_digest,omitempty"`
+	// The run moved a saved file to the path, so no exclude or regenerable rule applies to it until it is saved.
+	IsRetained    bool `protobuf:"varint,30,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *SavedPath) GetResumedDigest() []byte {
 		return x.ResumedDigest
 	}
 	return nil
+}
+
+func (x *SavedPath) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
 }
 
 // A commit that may have been sent, and whose result is not known.
@@ -1160,7 +1169,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf3\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x94\x03\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1173,7 +1182,9 @@ const file_mount_proto_rawDesc = "" +
 	"\x0ehas_local_time\x18\f \x01(\bR\fhasLocalTime\x12!\n" +
 	"\fdirectory_id\x18\r \x01(\x06R\vdirectoryId\x12\"\n" +
 	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12%\n" +
-	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\"\xec\x01\n" +
+	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
+	"\vis_retained\x18\x1e \x01(\bR\n" +
+	"isRetained\"\xec\x01\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +

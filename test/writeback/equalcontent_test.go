@@ -41,9 +41,18 @@ func TestChoiceKeepsAnUnrelatedFileOfEqualContent(t *testing.T) {
 
 func TestUnionNeverJoinsAMoveWhoseTimeChanged(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w := newWorkspace(t, cluster, "echo count=1 > old.txt; touch -d 2020-01-01 old.txt")
-		r := w.mount(0, "mv old.txt new.txt; echo count=2 > new.txt")
-		w.change("mv old.txt new.txt; touch new.txt")
+		start := func(edit string) (*workspace, *run) {
+			w := newWorkspace(t, cluster, "echo count=1 > old.txt; touch -d 2020-01-01 old.txt")
+			r := w.mount(0, "mv old.txt new.txt; "+edit)
+			w.change("mv old.txt new.txt; touch new.txt")
+			return w, r
+		}
+		_, r := start("sed -i s/1/2/ new.txt")
 		r.failCommit(union, client.ErrConflict)
+
+		// An edit in place keeps the inode, which proves the move.
+		w, r := start("echo count=2 > new.txt")
+		r.commit(union)
+		require.Equal(t, files{"new.txt": "count=2\n"}, w.readHead())
 	})
 }

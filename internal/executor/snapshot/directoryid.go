@@ -31,11 +31,11 @@ func (i Identity) getDirectoryID() DirectoryID {
 // BaseDirectories maps the ID that each directory of a new copy has by its inode to its ID in the base.
 type BaseDirectories map[DirectoryID]DirectoryID
 
-// ListBaseDirectories describes the copy of tree that Populate has just written, with its regular files if includesFiles is set.
-func (s *Scanner) ListBaseDirectories(tree manifest.Tree, includesFiles bool) BaseDirectories {
+// ListBaseDirectories describes the directories and regular files of the copy of tree that Populate has just written.
+func (s *Scanner) ListBaseDirectories(tree manifest.Tree) BaseDirectories {
 	directories := BaseDirectories{}
 	for entry := range tree.All() {
-		if entry.Kind != manifest.Directory && (entry.Kind != manifest.File || !includesFiles) {
+		if entry.Kind != manifest.Directory && entry.Kind != manifest.File {
 			continue
 		}
 		// A directory that denies access has no entry, and so counts as created by the run.

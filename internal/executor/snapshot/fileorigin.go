@@ -5,15 +5,22 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // A FileOrigin says which earlier file a regular file is, whatever has been written to it since.
 type FileOrigin struct {
 	// ID is derived as a directory's is. It is 0 if the file cannot be examined.
 	ID DirectoryID
-	// IsCopiedUp marks a file of an overlay's base. The kernel does not record its path there.
+	// BaseID is the ID in the base of a file that an overlay has copied up, if the kernel has recorded its path there. Otherwise it is 0.
+	BaseID DirectoryID
+	// IsCopiedUp marks a file of an overlay's base that has no BaseID, because its data was copied up before any rename.
 	IsCopiedUp bool
 }
+
+// Matches reports whether the file is the one that has fileID.
+func (o FileOrigin) Matches(fileID DirectoryID) bool { return o.ID == fileID || o.BaseID == fileID }
 
 // inspectFile calls inspect with the regular file that is now at path, unless there is none. A run cannot make it block.
 func (c *Capture) inspectFile(path string, inspect func(*os.File, *unix.Stat_t)) {
@@ -31,21 +38,46 @@ func (c *Capture) inspectFile(path string, inspect func(*os.File, *unix.Stat_t))
 	})
 }
 
-// FindFileOrigin examines the file that is now at path. A copy's base files have their IDs only if Spec.TracksFiles was set.
-func (c *Capture) FindFileOrigin(path string) (origin FileOrigin) {
+// FindFileOrigin examines the regular file of Tree that is now at path.
+func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
+	n := c.root.findDescendant(path)
+	if c.scanner.IsUpper && n == nil {
+		return FileOrigin{ID: c.findBaseFileID(path, "")}
+	}
 	c.inspectFile(path, func(file *os.File, stat *unix.Stat_t) {
 		if identity, err := GetIdentity(int(file.Fd()), ""); err == nil {
-			origin.ID = identity.getDirectoryID()
+			result.ID = identity.getDirectoryID()
 		}
-		if baseID, ok := c.BaseDirectories[origin.ID]; ok {
-			origin.ID = baseID
+		if baseID, ok := c.BaseDirectories[result.ID]; ok {
+			result.ID = baseID
 		}
-		if c.scanner.IsUpper && stat.Nlink == 1 {
-			_, err := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.origin", nil)
-			origin.IsCopiedUp = err == nil
+		if !c.scanner.IsUpper {
+			return
 		}
+		if _, err := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.origin", nil); err != nil {
+			return
+		}
+		// A redirect stays when the data is copied up later.
+		var redirect [manifest.MaxPathBytes + 1]byte
+		if length, _ := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.redirect", redirect[:]); length > 0 || n.isMetacopy {
+			result.BaseID = c.findBaseFileID(path, string(redirect[:max(length, 0)]))
+		}
+		result.IsCopiedUp = result.BaseID == 0 && stat.Nlink == 1
 	})
-	return origin
+	return result
+}
+
+// findBaseFileID returns the ID of the base's file that an overlay finds for path by redirect, which may be empty. It returns 0 if there is none.
+func (c *Capture) findBaseFileID(path, redirect string) DirectoryID {
+	r, parentOrigin := &resolver{base: c.scanner.baseTree}, origin{Kind: manifest.Directory}
+	parent, name := manifest.SplitPath(path)
+	if parent != "" {
+		parentOrigin = c.findView(r, parent).lower
+	}
+	if lower := r.findOrigin(&node{name: name, redirect: redirect}, parentOrigin); lower.Kind == manifest.File {
+		return GetBaseDirectoryID(lower.Path)
+	}
+	return 0
 }
 
 // SampleFile returns up to maxBytes from the start of the file that is now at path. They are not verified against Tree.

@@ -60,8 +60,6 @@ type Spec struct {
 	UID, GID uint32
 	// SizeLimit bounds the bytes that the run may write, unless it is 0. It needs a backend whose PrepareSizeLimits succeeds.
 	SizeLimit int64
-	// TracksFiles makes Capture.FindFileOrigin recognize the files of Base. It costs a copy one statx call for each.
-	TracksFiles bool
 	// IsUpdatable prepares the mount for OpenUpdater. ExemptBytes is what its updates have added, beyond SizeLimit.
 	IsUpdatable bool
 	ExemptBytes int64

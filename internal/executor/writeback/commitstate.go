@@ -28,6 +28,7 @@ type savedPath struct {
 	baseGeneration manifest.Generation
 	diverged       bool
 	hasLocalTime   bool
+	isRetained     bool
 	directoryID    snapshot.DirectoryID
 	changeSetID    string
 	resumedDigest  string
@@ -114,6 +115,7 @@ func (l *CommitState) addSaved(messages []*pb.SavedPath) error {
 			baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged(),
 			hasLocalTime: message.GetHasLocalTime(), directoryID: snapshot.DirectoryID(message.GetDirectoryId()),
 			changeSetID: string(message.GetChangeSetId()), resumedDigest: string(message.GetResumedDigest()),
+			isRetained: message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID,
 		}
 	}
 	if l.base == nil {

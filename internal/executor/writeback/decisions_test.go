@@ -87,7 +87,7 @@ func editDirectory(t *testing.T, message *pb.PathRules, baseScript, script strin
 	d.tree = base.Tree
 	d.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{Root: int(root.Fd()), Base: scannerBase{mount: d}})
 	require.NoError(t, err)
-	d.directories = d.scanner.ListBaseDirectories(d.tree, true)
+	d.directories = d.scanner.ListBaseDirectories(d.tree)
 	runScript(script)
 	rules, err := pathrules.New(message)
 	require.NoError(t, err)

@@ -8,59 +8,38 @@ import (
 	"strings"
 
 	"github.com/quillfern/snapws/internal/apierror"
-	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
-	"github.com/quillfern/snapws/proto/pb"
 )
 
-// A file that was edited in place keeps its inode, which identifies it at its new path. An editor that replaces the file, as sed -i does,
-// leaves only the content as evidence. A deleted file then counts as moved to the new file that is most similar, as in Git.
+// An editor that replaces a file, as sed -i does, leaves only the content as evidence of a later move.
+// A deleted file then counts as moved to the new file that is most similar, as in Git.
 
 // maxSimilarityCandidates bounds the files of each side that are compared pairwise. Beyond it, only files of one name are.
 const maxSimilarityCandidates = 64
 
-// TracksFiles reports whether a commit under rules needs inodes to recognize the files that the run moves.
-func TracksFiles(rules *pb.PathRules) bool {
-	return len(rules.GetExclude())+len(rules.GetRegenerable()) > 0
-}
-
-// findEditedMoves returns the paths of the targets that are edited versions of the deleted files in sources. Both hold regular files.
-func (l *CommitState) findEditedMoves(ctx context.Context, capture *snapshot.Capture, sources, targets []manifest.Entry) (moved []string, _ error) {
-	isSourceID := map[snapshot.DirectoryID]bool{}
-	for _, source := range sources {
-		isSourceID[l.getSavedDirectoryID(source.Path)], isSourceID[snapshot.GetBaseDirectoryID(source.Path)] = true, true
+// matchSimilarFiles finds the edited versions of the missing files. It reads nothing unless a rule covers a candidate.
+func (s *moveSearch) matchSimilarFiles(ctx context.Context) error {
+	sources := slices.DeleteFunc(s.listMissing(), func(source manifest.Entry) bool { return source.Size == 0 || s.isOutput(source.Path) })
+	if len(sources) == 0 {
+		return nil
 	}
-	isFoundID, foundCount := map[snapshot.DirectoryID]bool{}, 0
-	targets = slices.DeleteFunc(targets, func(target manifest.Entry) bool {
-		origin := capture.FindFileOrigin(target.Path)
-		isMoved := origin.IsCopiedUp || isSourceID[origin.ID]
-		if isMoved {
-			moved, isFoundID[origin.ID] = append(moved, target.Path), true
-			foundCount++
+	var uncovered, covered []manifest.Entry
+	for c := range s.changes.all() {
+		switch _, isMoved := s.moves[c.after.Path]; {
+		case c.after.Kind != manifest.File || path.Ext(c.after.Path) == ".pyc": // Bytecode has the text of its module.
+		case c.before.Kind == manifest.File && !s.isCovered(c):
+		case isMoved && !s.isGuessed[c.after.Path]:
+		case s.isCovered(c):
+			covered = append(covered, c.after)
+		default:
+			uncovered = append(uncovered, c.after)
 		}
-		return isMoved
-	})
-	if foundCount >= len(sources) {
-		return moved, nil
 	}
-	sources = slices.DeleteFunc(sources, func(source manifest.Entry) bool {
-		return source.Size == 0 || isFoundID[l.getSavedDirectoryID(source.Path)]
-	})
-	similar, err := l.findSimilarFiles(ctx, capture, sources, targets)
-	return append(moved, similar...), err
-}
-
-func getStem(filePath string) string {
-	stem, _, _ := strings.Cut(strings.TrimPrefix(path.Base(filePath), "."), ".")
-	return stem
-}
-
-// findSimilarFiles returns, for each source, the target that has the most of its content, if that is more than half.
-// The targets that no rule excludes come first, and are preferred.
-func (l *CommitState) findSimilarFiles(ctx context.Context, capture *snapshot.Capture, sources, targets []manifest.Entry) (similar []string, _ error) {
-	mayLackInode := len(sources) > 0 && l.hasLostRetainedPath(capture)
-	targetsByStem := map[string][]manifest.Entry{}
+	if len(covered) == 0 {
+		return nil
+	}
+	targets, targetsByStem := slices.Concat(uncovered, covered), map[string][]manifest.Entry{}
 	for _, target := range targets {
 		targetsByStem[getStem(target.Path)] = append(targetsByStem[getStem(target.Path)], target)
 	}
@@ -72,32 +51,56 @@ func (l *CommitState) findSimilarFiles(ctx context.Context, capture *snapshot.Ca
 		if len(candidates) == 0 || len(candidates) > maxSimilarityCandidates {
 			continue
 		}
-		original, err := l.sampleSaved(ctx, source)
+		target, err := s.findSimilarFile(ctx, source, candidates)
 		if err != nil {
-			return nil, err
-		}
-		bestPath, bestBytes := "", len(original)/2
-		for _, candidate := range candidates {
-			sample := capture.SampleFile(candidate.Path, chunk.MaxSize)
-			sharedBytes := countSharedLineBytes(original, sample)
-			if getStem(candidate.Path) == getStem(source.Path) {
-				sharedBytes = max(sharedBytes, countSharedEndBytes(original, sample))
-			} else if sharedBytes <= len(sample)/2 {
-				continue
-			}
-			// A move without an edit keeps the inode, so an equal file is a copy, unless a rebase or a resume has rewritten it.
-			if isCopy := !mayLackInode && len(sample) < chunk.MaxSize && bytes.Equal(sample, original); isCopy || sharedBytes <= bestBytes {
-				continue
-			}
-			if bestPath, bestBytes = candidate.Path, sharedBytes; !l.rules.IsExcluded(candidate.Path, false) {
-				break
-			}
-		}
-		if bestPath != "" {
-			similar = append(similar, bestPath)
+			return err
+		} else if target != "" {
+			s.addMove(source, target)
 		}
 	}
-	return similar, nil
+	return nil
+}
+
+func getStem(filePath string) string {
+	stem, _, _ := strings.Cut(strings.TrimPrefix(path.Base(filePath), "."), ".")
+	return stem
+}
+
+// findSimilarFile returns the path of the candidate that has the most of the content of source, if that is more than half, or "".
+// The candidates that no rule covers come first, and are preferred.
+func (s *moveSearch) findSimilarFile(ctx context.Context, source manifest.Entry, candidates []manifest.Entry) (bestPath string, _ error) {
+	original, err := s.sampleSaved(ctx, source)
+	if err != nil {
+		return "", err
+	}
+	bestBytes := len(original) / 2
+	for _, candidate := range candidates {
+		c, _ := s.changes.find(candidate.Path)
+		sample := s.capture.SampleFile(candidate.Path, chunk.MaxSize)
+		sharedBytes := countSharedLineBytes(original, sample)
+		if getStem(candidate.Path) == getStem(source.Path) {
+			sharedBytes = max(sharedBytes, countSharedEndBytes(original, sample))
+		} else if sharedBytes <= len(sample)/2 {
+			continue
+		}
+		// A move without an edit keeps the inode, so an equal file is a copy.
+		if isCopy := len(sample) < chunk.MaxSize && bytes.Equal(sample, original); isCopy || sharedBytes <= bestBytes {
+			continue
+		}
+		// An output of another name that resembled source before has only been rebuilt.
+		if c.before.Kind == manifest.File && c.before.Size > 0 && path.Base(candidate.Path) != path.Base(source.Path) {
+			previous, err := s.sampleSaved(ctx, c.before)
+			if err != nil {
+				return "", err
+			} else if countSharedLineBytes(original, previous) > len(original)/2 {
+				continue
+			}
+		}
+		if bestPath, bestBytes = candidate.Path, sharedBytes; !s.isCovered(c) {
+			break
+		}
+	}
+	return bestPath, nil
 }
 
 // sampleSaved returns the first chunk of an entry of savedTree, or nil if storage has collected it.

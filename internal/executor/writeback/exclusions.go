@@ -22,7 +22,7 @@ const reasonExcluded = "excluded by the workspace's path rules"
 
 // removeExcluded removes and lists the changes that the exclude rules leave out.
 func (l *CommitState) removeExcluded(ctx context.Context, capture *snapshot.Capture, changes changeList) (_ changeList, skipped []*pb.SkippedPath, _ error) {
-	if !l.rules.HasExcludeRules() {
+	if !l.rules.HasExcludeRules() || !slices.ContainsFunc(changes, func(listed listedChange) bool { return l.isCoveredByExclude(listed.expand()) }) {
 		return changes, nil, nil
 	}
 	isMoved, err := l.findMovedPaths(ctx, capture, changes, true)
@@ -70,100 +70,33 @@ func (l *CommitState) findExcludedPaths(tree manifest.Tree, changes changeList, 
 	return isExcluded
 }
 
-// moveKey holds the metadata that a rename keeps.
-type moveKey struct {
-	kind                manifest.Kind
-	size, modifiedNanos int64
-}
-
-func newMoveKey(entry manifest.Entry) moveKey {
-	return moveKey{entry.Kind, entry.Size, entry.ModifiedNanos}
-}
-
-// countMissingFiles counts the saved files and links that changes delete, without those that were renamed to a path that isTarget accepts.
-func countMissingFiles(changes changeList, isTarget func(change) bool) map[moveKey]int {
-	missingCounts := map[moveKey]int{}
-	for c := range changes.all() {
-		if c.before.Exists() && c.before.Kind != manifest.Directory && c.after.Kind != c.before.Kind {
-			missingCounts[newMoveKey(c.before)]++
-		}
-	}
-	for c := range changes.all() {
-		if key := newMoveKey(c.after); missingCounts[key] > 0 && isTarget(c) {
-			if missingCounts[key]--; missingCounts[key] == 0 {
-				delete(missingCounts, key)
-			}
-		}
-	}
-	return missingCounts
-}
-
-// findMovedPaths returns the new paths of capture to which the run moved saved ones, and the directories above them.
+// findMovedPaths returns the paths of capture to which the run moved saved ones, and the directories above them.
 // Without hashes, it returns at least those.
 func (l *CommitState) findMovedPaths(ctx context.Context, capture *snapshot.Capture, changes changeList, hasHashes bool) (map[string]bool, error) {
-	missingCounts := countMissingFiles(changes, func(c change) bool { return !l.isCoveredByExclude(c) })
-	isDeleted := map[manifest.Digest]bool{}
-	for c := range changes.all() {
-		if hasHashes && missingCounts[newMoveKey(c.before)] > 0 {
-			isDeleted[digestData(c.before)] = true
-		}
-	}
+	moves, err := l.findMoves(ctx, capture, changes, hasHashes)
+	return l.listMovedPaths(capture, changes, moves), err
+}
+
+// listMovedPaths is findMovedPaths for the result of findMoves. It omits the backup that an editor makes of a file that stays.
+func (l *CommitState) listMovedPaths(capture *snapshot.Capture, changes changeList, moves map[string]string) map[string]bool {
 	isMoved, origins := map[string]bool{}, l.findDirectoryOrigins(capture, changes)
-	addMoved := func(path string) {
-		isMoved[path] = true
-		for ancestor := range manifest.Ancestors(path) {
-			isMoved[ancestor] = true
-		}
-	}
 	for c := range changes.all() {
 		path := c.after.Path
 		parent, name := manifest.SplitPath(path)
-		// A file of a renamed directory may have been edited too.
+		// A file of a renamed directory may have been replaced too.
 		isInRenamed := origins[parent] != "" && c.after.Exists() && l.savedTree.Get(manifest.JoinPath(origins[parent], name)).Exists()
-		if isInRenamed || origins[path] != "" || missingCounts[newMoveKey(c.after)] > 0 && (!hasHashes || isDeleted[digestData(c.after)]) {
-			addMoved(path)
+		source, isTarget := moves[path]
+		if isTarget && isBackupName(path, source) && capture.Tree.Get(source).Kind == manifest.File && !l.isRegenerableIn(path, capture.Tree) {
+			continue
 		}
-	}
-	sources, targets := l.listEditedMoveCandidates(changes, isMoved)
-	if len(sources) == 0 {
-		return isMoved, nil
-	}
-	edited, err := l.findEditedMoves(ctx, capture, sources, targets)
-	for _, path := range edited {
-		addMoved(path)
-	}
-	return isMoved, err
-}
-
-// listEditedMoveCandidates returns the deleted files that were not renamed unchanged, and the new files that they may have become,
-// with those that no rule excludes first. It returns nothing if no rule excludes any of the latter.
-func (l *CommitState) listEditedMoveCandidates(changes changeList, isMoved map[string]bool) (sources, targets []manifest.Entry) {
-	missingCounts := countMissingFiles(changes, func(c change) bool { return !l.isCoveredByExclude(c) || isMoved[c.after.Path] })
-	if len(missingCounts) == 0 {
-		return nil, nil
-	}
-	isDeleted := map[moveKey]bool{}
-	for c := range changes.all() {
-		if c.before.Kind == manifest.File && c.after.Kind != manifest.File {
-			if isDeleted[newMoveKey(c.before)] = true; missingCounts[newMoveKey(c.before)] > 0 {
-				sources = append(sources, c.before)
+		if isTarget || isInRenamed || origins[path] != "" {
+			isMoved[path] = true
+			for ancestor := range manifest.Ancestors(path) {
+				isMoved[ancestor] = true
 			}
 		}
 	}
-	var excluded []manifest.Entry
-	for c := range changes.all() {
-		switch {
-		case c.after.Kind != manifest.File || c.before.Kind == manifest.File || isMoved[c.after.Path]:
-		case l.isCoveredByExclude(c):
-			excluded = append(excluded, c.after)
-		case !isDeleted[newMoveKey(c.after)]:
-			targets = append(targets, c.after)
-		}
-	}
-	if len(excluded) == 0 {
-		return nil, nil
-	}
-	return sources, append(targets, excluded...)
+	return isMoved
 }
 
 // findDirectoryOrigins maps each new directory that is a renamed saved one to its saved path.
@@ -180,12 +113,6 @@ func (l *CommitState) findDirectoryOrigins(capture *snapshot.Capture, changes ch
 		}
 	}
 	return origins
-}
-
-// digestData identifies the bytes of a file or the target of a link.
-func digestData(entry manifest.Entry) manifest.Digest {
-	entry.Path, entry.Mode = "", 0
-	return entry.ComputeDigest()
 }
 
 // Capture captures mount without reading the paths that a commit would exclude.
@@ -235,12 +162,13 @@ func (l *CommitState) findRequiredPaths(ctx context.Context, capture *snapshot.C
 	}
 	tree := capture.Tree.Apply(pruned)
 	changes := listContentChanges(l.savedTree, tree)
-	isMoved, err := l.findMovedPaths(ctx, capture, listContentChanges(l.savedTree, capture.Tree), true)
-	if err != nil {
+	search := l.newMoveSearch(capture, listContentChanges(l.savedTree, capture.Tree), true)
+	if err := search.matchAll(ctx); err != nil {
 		return nil, err
 	}
+	isMoved := l.listMovedPaths(capture, search.changes, search.moves)
 	hasDeletedDirectory := slices.ContainsFunc(changes, func(c listedChange) bool { return c.expand().before.Kind == manifest.Directory })
-	if hasDeletedDirectory || len(countMissingFiles(changes, func(change) bool { return true })) > 0 {
+	if hasDeletedDirectory || len(search.listUnfound()) > 0 {
 		scan, err := capture.ScanMetadata(ctx)
 		if err != nil {
 			return nil, err

@@ -279,8 +279,13 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 		message.DirectoryId, messages[path] = uint64(cmp.Or(directoryIDs[path], l.saved[path].directoryID)), message
 	}
 	for path, isRetained := range p.isRetained {
-		if isRetained && !head.Get(path).Exists() && p.To.Get(path).Exists() {
-			messages[path] = &pb.SavedPath{Entry: head.Get(path).ToProto(), DirectoryId: retainedID}
+		target := p.To.Get(path)
+		if !isRetained || !target.Exists() || target.HasSameContent(head.Get(path)) || target.Kind == manifest.Directory && head.Get(path).Exists() {
+			continue
+		}
+		addPath(path)
+		if messages[path].IsRetained = true; target.Kind == manifest.File && head.Get(path).Kind != manifest.Directory {
+			messages[path].DirectoryId = uint64(cmp.Or(directoryIDs[path], p.capture.FindFileOrigin(path).ID))
 		}
 	}
 	for path, message := range messages {

@@ -108,6 +108,10 @@ type merger struct {
 	droppedRefreshes []string
 	// isRecreated has the directories that resolveMissingParent restored for one path, which decides nothing for its siblings.
 	isRecreated map[string]bool
+	// isOverridden has the regenerable paths that upstream changed, and that the mount deleted with their directory.
+	isOverridden map[string]bool
+	// upstreamSources is filled by mayBeUpstreamMove.
+	upstreamSources *upstreamSources
 	// unresolved gives the reason for each remaining conflict.
 	unresolved map[string]string
 	// isDeletedTwice has the files of mergeChange that both sides deleted. getMoveSources fills moveSources.
@@ -119,6 +123,7 @@ func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readThei
 	return &merger{
 		contentCache: c, mode: mode, head: head, readTheirs: readTheirs, isDeletedTwice: map[string]bool{}, isRecreated: map[string]bool{},
 		choices: map[string]side{}, entries: map[string]manifest.Entry{}, merged: map[string][]byte{}, unresolved: map[string]string{},
+		isOverridden: map[string]bool{},
 	}
 }
 
@@ -178,9 +183,12 @@ func (m *merger) mergeChange(ctx context.Context, c change) error {
 	case m.rules.GetMergeMode(path, m.mode) == pathrules.MergeNone && (!m.wasOmitted(path) || !m.isRegenerable(path)):
 		m.unresolved[path] = m.explainMergeNone(path)
 	case c.before.HasSameContent(upstream), c.after.Kind != manifest.File && c.after.HasSameContent(upstream):
+	case m.isRequiredOutput[path] && c.after.HasSameContent(upstream) && m.isRegenerableIn(path, m.capture.Tree): // Both sides moved an output.
 	case m.isRegenerable(path):
 		if !isParentDeleted {
 			m.skip(path)
+		} else {
+			m.isOverridden[path] = true
 		}
 	case !c.after.Exists():
 		m.unresolved[path] = "deleted here and changed upstream"
@@ -259,9 +267,9 @@ func (m *merger) mergeStructure() {
 		hasParent := parent == "" || m.getResult(parent).Kind == manifest.Directory
 		if entry.Exists() && (!hasParent || m.isRecreated[parent] && !m.isRecreated[path]) {
 			m.resolveMissingParent(path, parent)
-		} else if hasParent && entry.Kind != manifest.Directory {
+		} else if hasParent && entry.Kind != manifest.Directory && !m.keepRewrittenDirectory(entry) {
 			for descendant := range m.head.Descendants(path) {
-				if m.getResult(descendant.Path).Exists() {
+				if m.getResult(descendant.Path).Exists() || m.isOverridden[descendant.Path] {
 					m.resolveSurvivor(descendant.Path, path)
 				}
 			}
@@ -302,8 +310,10 @@ func (m *merger) resolveSurvivor(path, directory string) {
 				delete(m.entries, ancestor)
 			}
 		}
-	case choice == ours, m.isRegenerable(path):
+	case choice == ours, m.isRegenerable(path) && !m.mayBeUpstreamMove(path):
 		m.entries[path] = manifest.Entry{Path: path}
+	case m.isOverridden[path]:
+		m.unresolved[path] = "deleted here and changed upstream"
 	default:
 		m.unresolved[path] = "added upstream to a directory that was deleted here"
 	}

@@ -43,18 +43,23 @@ func (m *merger) getMoveSources() map[contentKey][]manifest.Entry {
 
 // findAncestor returns the entry from which both sides' files derive. That is the source of a move if both
 // sides moved it here, or if one did and the other moved and edited it. Otherwise it is c.before.
-// A rename keeps the modification time, which tells it from a write of equal bytes.
+// A rename keeps the inode, and the modification time unless storage advances it. Either tells it from a write of equal bytes.
 func (m *merger) findAncestor(c change, upstream manifest.Entry) manifest.Entry {
 	if c.before.Size == 0 || slices.Equal(c.after.Chunks, upstream.Chunks) {
 		for _, entry := range []manifest.Entry{c.after, upstream} {
 			for _, source := range m.getMoveSources()[getContentKey(entry)] {
-				if source.ModifiedNanos == entry.ModifiedNanos {
+				if source.ModifiedNanos == entry.ModifiedNanos || m.isRenamedFrom(c, source) {
 					return source
 				}
 			}
 		}
 	}
 	return c.before
+}
+
+// isRenamedFrom reports whether the mount's new file of c has the inode of source.
+func (m *merger) isRenamedFrom(c change, source manifest.Entry) bool {
+	return !c.before.Exists() && source.Size > 0 && m.capture.FindFileOrigin(c.after.Path).Matches(m.getSavedDirectoryID(source.Path))
 }
 
 // hasContentOfMoveSource reports whether entry has the bytes, if any, of a file that both sides deleted.

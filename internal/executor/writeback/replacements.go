@@ -87,7 +87,7 @@ func isBelowAny(path string, directories map[string]bool) bool {
 }
 
 // addDirectoryIDs completes what a commit saves with the IDs of its directories, and of the unchanged ones that it replaces.
-// Under exclude and regenerable rules its files get IDs too, for findEditedMoves.
+// Its files get IDs too, for findMoves.
 func (c *commit) addDirectoryIDs(savedPaths iter.Seq[*pb.SavedPath]) iter.Seq[*pb.SavedPath] {
 	return func(yield func(*pb.SavedPath) bool) {
 		isYielded := map[string]bool{}
@@ -95,7 +95,7 @@ func (c *commit) addDirectoryIDs(savedPaths iter.Seq[*pb.SavedPath]) iter.Seq[*p
 			path := string(saved.GetEntry().GetPath())
 			if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_DIRECTORY && c.capture.Tree.Get(path).Kind == manifest.Directory {
 				saved.DirectoryId, isYielded[path] = uint64(c.capture.GetDirectoryID(path)), true
-			} else if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_FILE && TracksFiles(c.record.GetWorkspace().GetRules()) {
+			} else if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_FILE {
 				saved.DirectoryId = uint64(c.capture.FindFileOrigin(path).ID)
 			}
 			return yield(saved)

@@ -169,8 +169,10 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 	// Without the whole head, the paths that were not read are taken to be unchanged. Storage checks that.
 	tree := l.savedTree
 	for change := range l.changes.all() {
-		// Upstream may have moved the file to any path.
-		l.needsTree = l.needsTree || l.isStale(head, change.after.Path) && change.isDeletedOnBothSides(head.entries[change.after.Path].entry)
+		// Upstream may have moved a deleted file to any path, or any file onto a deleted output.
+		if path := change.after.Path; !change.after.Exists() && l.isStale(head, path) {
+			l.needsTree = l.needsTree || change.isDeletedOnBothSides(head.entries[path].entry) || l.isRegenerableIn(path, l.savedTree)
+		}
 	}
 	if l.needsTree {
 		upstream, err := l.readChanges(ctx, &pb.ReadManifestRequest{

@@ -73,6 +73,9 @@ func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
 
 // planTimes fills c.times from the complete list of changes.
 func (c *commit) planTimes(ctx context.Context) (err error) {
+	if err := c.retainPartialMoves(ctx); err != nil {
+		return err
+	}
 	if c.isRequiredOutput, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
 		return err
 	}
@@ -300,6 +303,9 @@ func (c *commit) listSavedTimes() (messages []*pb.SavedPath, err error) {
 		}
 		saved := c.saved[w.entry.Path]
 		message := &pb.SavedPath{Entry: w.entry.ToProto(), BaseGeneration: uint64(saved.baseGeneration), Diverged: saved.diverged, IsTimeOnly: true, Role: w.role}
+		if w.entry.Kind == manifest.File {
+			message.DirectoryId = uint64(c.capture.FindFileOrigin(w.entry.Path).ID)
+		}
 		if saved.diverged {
 			if message.Content, err = c.store.GetContent(c.mountID, w.entry.Path); err != nil {
 				return nil, err

@@ -13,7 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
-// A copy does not show which of its directories came from the base, so their identities are stored beside the record.
+// A copy does not show which of its directories and files came from the base, so their identities are stored beside the record.
 
 func (m *mount) getDirectoriesPath() string {
 	return filepath.Join(m.backend.state.GetPath(m.id), "directories.json")
@@ -21,7 +21,7 @@ func (m *mount) getDirectoriesPath() string {
 
 // saveBaseDirectories follows Populate. The file reaches the disk with the copy, in syncBaseDirectories.
 func (m *mount) saveBaseDirectories(spec snapshot.Spec) error {
-	m.baseDirectories = m.scanner.ListBaseDirectories(spec.Base.Tree(), spec.TracksFiles)
+	m.baseDirectories = m.scanner.ListBaseDirectories(spec.Base.Tree())
 	var data bytes.Buffer
 	if err := json.NewEncoder(&data).Encode(m.baseDirectories); err != nil {
 		return err

@@ -1,0 +1,249 @@
+package writeback
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
+)
+
+// A commit leaves out excluded and regenerable paths, but not one to which the run moved a saved file: only its deletion would be saved.
+//
+// The inode decides. The mount knows that of each saved file, also after a rebase and a resume (retainedpaths.go), and a rename keeps it
+// whatever the run writes to the file or creates at its old path. Content is evidence only for a deleted file whose inode is gone.
+
+// A moveSearch matches the saved files that have left their paths with the changed files of one capture.
+type moveSearch struct {
+	*CommitState
+	capture   *snapshot.Capture
+	changes   changeList
+	hasHashes bool
+	// displaced has the saved entries of the files and links that are no longer at their paths. That of a retained path may be absent.
+	displaced []manifest.Entry
+	// moves maps each target to the path of its source.
+	moves map[string]string
+	// isFound has the sources that need no further search. isGuessed has the targets that are one of several possible sources.
+	isFound, isGuessed map[string]bool
+}
+
+// findMoves maps the paths among changes to which the run moved saved files or links to their saved paths.
+// Without hashes, it returns at least those.
+func (l *CommitState) findMoves(ctx context.Context, capture *snapshot.Capture, changes changeList, hasHashes bool) (map[string]string, error) {
+	s := l.newMoveSearch(capture, changes, hasHashes)
+	return s.moves, s.matchAll(ctx)
+}
+
+func (l *CommitState) newMoveSearch(capture *snapshot.Capture, changes changeList, hasHashes bool) *moveSearch {
+	return &moveSearch{
+		CommitState: l, capture: capture, changes: changes, hasHashes: hasHashes,
+		moves: map[string]string{}, isFound: map[string]bool{}, isGuessed: map[string]bool{},
+	}
+}
+
+func (s *moveSearch) matchAll(ctx context.Context) error {
+	sources := s.listSources()
+	for _, source := range sources {
+		if !s.isInPlace(source) {
+			s.displaced = append(s.displaced, source)
+		}
+	}
+	if len(s.displaced) == 0 {
+		return nil
+	}
+	copiedUp := s.matchInodes(sources)
+	s.matchEqualContent()
+	s.matchCopiedUp(copiedUp)
+	return s.matchSimilarFiles(ctx)
+}
+
+// listSources returns the saved entries of the retained paths, and then those of the changed files and links.
+func (s *moveSearch) listSources() (sources []manifest.Entry) {
+	for path, saved := range s.saved {
+		if entry := s.savedTree.Get(path); saved.isRetained && !entry.Exists() && saved.directoryID != 0 {
+			sources = append(sources, entry)
+		}
+	}
+	slices.SortFunc(sources, func(a, b manifest.Entry) int { return strings.Compare(a.Path, b.Path) })
+	for c := range s.changes.all() {
+		if c.before.Exists() && c.before.Kind != manifest.Directory {
+			sources = append(sources, c.before)
+		}
+	}
+	return sources
+}
+
+func (s *moveSearch) isInPlace(source manifest.Entry) bool {
+	kind := s.capture.Tree.Get(source.Path).Kind
+	if source.Kind == manifest.Symlink {
+		return kind == manifest.Symlink
+	}
+	if kind != manifest.File {
+		return false
+	}
+	origin := s.capture.FindFileOrigin(source.Path)
+	return origin.IsCopiedUp || origin.Matches(s.getSavedDirectoryID(source.Path))
+}
+
+// isCovered reports whether a rule could keep c from being saved.
+func (s *moveSearch) isCovered(c change) bool {
+	return s.isCoveredByExclude(c) || !s.isRetained(c.after.Path) && s.isRegenerableIn(c.after.Path, s.capture.Tree)
+}
+
+// isOutput reports whether the file that was saved at path is regenerable.
+func (s *moveSearch) isOutput(path string) bool {
+	return !s.isRetained(path) && s.isRegenerableIn(path, s.savedTree)
+}
+
+// isBackupName reports whether target is named as an editor's backup of source would be.
+func isBackupName(target, source string) bool {
+	return strings.HasPrefix(target, source) && path.Dir(target) == path.Dir(source)
+}
+
+// addMove records a target. The edited version of a file may be somewhere else than its backup.
+func (s *moveSearch) addMove(source manifest.Entry, target string) {
+	s.moves[target] = source.Path
+	s.isFound[source.Path] = s.isFound[source.Path] || !isBackupName(target, source.Path)
+}
+
+// A candidateMove is a possible target with its source.
+type candidateMove struct {
+	source manifest.Entry
+	target change
+}
+
+// addMoves records candidates, except the covered copies and hard links of a file that is saved at an uncovered path.
+func (s *moveSearch) addMoves(candidates []candidateMove) {
+	var covered []candidateMove
+	for _, candidate := range candidates {
+		if s.isCovered(candidate.target) {
+			covered = append(covered, candidate)
+		} else {
+			s.addMove(candidate.source, candidate.target.after.Path)
+		}
+	}
+	for _, candidate := range slices.DeleteFunc(covered, func(candidate candidateMove) bool { return s.isFound[candidate.source.Path] }) {
+		s.addMove(candidate.source, candidate.target.after.Path)
+	}
+}
+
+// listUnfound returns the displaced entries that have no target yet.
+func (s *moveSearch) listUnfound() []manifest.Entry {
+	return slices.DeleteFunc(slices.Clone(s.displaced), func(source manifest.Entry) bool { return s.isFound[source.Path] })
+}
+
+// listMissing is listUnfound without the files that the run replaced, which is how most editors write.
+func (s *moveSearch) listMissing() []manifest.Entry {
+	return slices.DeleteFunc(s.listUnfound(), func(source manifest.Entry) bool {
+		return !source.Exists() || s.capture.Tree.Get(source.Path).Kind == source.Kind
+	})
+}
+
+// matchInodes finds the renamed files. It returns the other changes that are files of an overlay's base.
+func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []change) {
+	sourcesByID := map[snapshot.DirectoryID]manifest.Entry{}
+	for _, source := range sources {
+		sourcesByID[s.getSavedDirectoryID(source.Path)] = source
+	}
+	var candidates []candidateMove
+	for c := range s.changes.all() {
+		if c.after.Kind != manifest.File {
+			continue
+		}
+		origin := s.capture.FindFileOrigin(c.after.Path)
+		source, isKnown := sourcesByID[origin.ID]
+		if !isKnown {
+			source, isKnown = sourcesByID[origin.BaseID]
+		}
+		switch {
+		case !isKnown && origin.IsCopiedUp:
+			copiedUp = append(copiedUp, c)
+		case !isKnown || source.Path == c.after.Path:
+		case s.capture.Tree.Get(source.Path).Kind != manifest.File || s.capture.FindFileOrigin(source.Path).ID != origin.ID: // Otherwise it is a hard link.
+			candidates = append(candidates, candidateMove{source, c})
+		}
+	}
+	s.addMoves(candidates)
+	return copiedUp
+}
+
+// matchCopiedUp handles the files of an overlay's base that were written before any rename, so that their sources are unknown.
+// One at a new path was moved, and gets the source that keeps it saved. One that replaces an output was moved if a missing file has its name.
+func (s *moveSearch) matchCopiedUp(copiedUp []change) {
+	var deleted, replaced, outputs []string
+	isReplaced, deletedByName := map[string]bool{}, map[string]string{}
+	for _, source := range s.listUnfound() {
+		switch {
+		case source.Kind != manifest.File:
+		case s.isOutput(source.Path):
+			outputs = append(outputs, source.Path)
+		case s.capture.Tree.Get(source.Path).Kind == manifest.File:
+			replaced, isReplaced[source.Path] = append(replaced, source.Path), true
+		default:
+			deleted, deletedByName[path.Base(source.Path)] = append(deleted, source.Path), source.Path
+		}
+	}
+	sources := slices.Concat(deleted, replaced, outputs)
+	for _, c := range copiedUp {
+		target, source := c.after.Path, ""
+		if _, isMoved := s.moves[target]; isMoved || len(sources) == 0 {
+			continue
+		} else if c.before.Kind != manifest.File {
+			source = sources[0]
+		} else if s.isCovered(c) {
+			source = deletedByName[path.Base(target)]
+		}
+		for length := len(target) - 1; len(deleted) == 0 && source != "" && length > 0 && target[length] != '/'; length-- {
+			if isReplaced[target[:length]] {
+				source = target[:length] // The target is its backup.
+			}
+		}
+		if source != "" {
+			s.moves[target], s.isGuessed[target] = source, true
+		}
+	}
+}
+
+// matchEqualContent finds the missing links, and the missing files that were copied.
+// A copy must have the time too if its bytes say little: if it is empty or excluded, if its source is an output, or without hashes.
+func (s *moveSearch) matchEqualContent() {
+	type timedKey struct {
+		content             contentKey
+		size, modifiedNanos int64
+	}
+	getKey := func(entry manifest.Entry, modifiedNanos int64) timedKey {
+		if !s.hasHashes {
+			entry.Chunks = nil
+		}
+		return timedKey{getContentKey(entry), entry.Size, modifiedNanos}
+	}
+	timed, untimed := map[timedKey][]manifest.Entry{}, map[timedKey][]manifest.Entry{}
+	for _, source := range s.listMissing() {
+		key := getKey(source, source.ModifiedNanos)
+		if timed[key] = append(timed[key], source); source.Kind == manifest.Symlink || s.hasHashes && source.Size > 0 && !s.isOutput(source.Path) {
+			untimed[getKey(source, 0)] = append(untimed[getKey(source, 0)], source)
+		}
+	}
+	var candidates []candidateMove
+	matchCounts := map[timedKey]int{}
+	for _, isCovered := range []bool{false, true} {
+		for c := range s.changes.all() {
+			if _, isMoved := s.moves[c.after.Path]; len(timed) == 0 || isMoved || !c.after.Exists() || c.after.Kind == manifest.Directory {
+				continue
+			}
+			key := getKey(c.after, c.after.ModifiedNanos)
+			sources := timed[key]
+			if len(sources) == 0 && (c.after.Kind == manifest.Symlink || !s.isCoveredByExclude(c)) {
+				key = getKey(c.after, 0)
+				sources = untimed[key]
+			}
+			if len(sources) > 0 && s.isCovered(c) == isCovered {
+				candidates = append(candidates, candidateMove{sources[min(matchCounts[key], len(sources)-1)], c})
+				matchCounts[key]++
+			}
+		}
+	}
+	s.addMoves(candidates)
+}

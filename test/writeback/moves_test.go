@@ -1,0 +1,290 @@
+package writeback
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+var moveRules = client.PathRules{Regenerable: []string{"build/", "dist/"}, Exclude: []string{"old/", "*.bak"}}
+
+// requireSaved asserts that the head has the mount's content at each of paths.
+func requireSaved(w *workspace, r *run, description string, paths ...string) {
+	w.t.Helper()
+	shown, head := r.readFiles(), w.readHead()
+	for _, path := range paths {
+		require.Contains(w.t, shown, path, description)
+		require.Equal(w.t, shown[path], head[path], "%s after %s", path, description)
+	}
+}
+
+func TestMovedFileStaysSaved(t *testing.T) {
+	commit := func(_ *workspace, r *run) *run { r.commit(plain); return r }
+	rebase := func(w *workspace, r *run) *run { w.change("echo 1 > a.o"); r.rebase(client.RebaseOptions{}); return r }
+	commitPath := func(path string) func(*workspace, *run) *run {
+		return func(w *workspace, r *run) *run {
+			w.change("echo 1 > other")
+			r.commit(client.CommitOptions{Paths: []string{path}})
+			return r
+		}
+	}
+	addRule := func(w *workspace, r *run) *run {
+		return rebase(w.setRules(client.PathRules{Exclude: []string{"later/"}}), r)
+	}
+	tests := map[string]func(*testing.T, *testcluster.Cluster){}
+	for name, c := range map[string]struct {
+		first          string
+		step           func(*workspace, *run) *run
+		second, target string
+	}{
+		"edited beside a backup":       {"", nil, "sed -i.orig 1d r; mv r build/r", "build/r"},
+		"edited beside an excluded":    {"", nil, "sed -i.bak 1d r; mkdir old; mv r old/r", "old/r"},
+		"rotated":                      {"", nil, "echo x >> r; mv r build/r.1; echo new > r", "build/r.1"},
+		"rotated to an excluded path":  {"", nil, "echo x >> r; mkdir old; mv r old/r; echo new > r", "old/r"},
+		"replaced by another move":     {"", nil, "mv r build/r; echo x > build/r; echo y >> q; mv q r", "build/r"},
+		"rewritten over an output":     {"", nil, "echo x > r; mv r build/d/r", "build/d/r"},
+		"edited over another output":   {"", nil, "echo x >> r; mv r build/output", "build/output"},
+		"moved over an output":         {"", nil, "mv r build/output; echo x > build/output", "build/output"},
+		"between regenerable paths":    {"mv r build/r", commit, "mkdir dist; mv build/r dist/r", "dist/r"},
+		"rule added before a rebase":   {"mkdir later; mv r later/r", addRule, "", "later/r"},
+		"edited before a rebase":       {"echo x > r", rebase, "mv r build/r", "build/r"},
+		"edited before a resume":       {"echo x > r", (*workspace).migrate, "mv r r2.bak", "r2.bak"},
+		"moved again after a rebase":   {"mv r build/r; echo x > build/r", rebase, "mv build/r x.bak", "x.bak"},
+		"over an output, and a rebase": {"mv r build/output; echo x > build/output", rebase, "", "build/output"},
+		"deletion committed first":     {"mv r x.bak", commitPath("r"), "mv x.bak build/r", "build/r"},
+		"target committed first":       {"mkdir -p p/build; mv r p/build/r", commitPath("p"), "", "p/build/r"},
+	} {
+		tests[name] = func(t *testing.T, cluster *testcluster.Cluster) {
+			w := newWorkspace(t, cluster, "mkdir -p build/d; seq 99 > r; seq 200 299 > q; echo 1 > build/output; echo 2 > build/d/r").setRules(moveRules)
+			r := w.mount(0, c.first)
+			if c.step != nil {
+				r = c.step(w, r)
+			}
+			w.change("echo 1 > last")
+			r.execute(c.second).commit(plain)
+			requireSaved(w, r, name, c.target)
+		}
+	}
+	tests["cache directory without rules"] = func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "mkdir target; touch target/CACHEDIR.TAG; seq 99 > r")
+		r := w.mount(0, "echo 1 > n")
+		r.commit(plain)
+		r.execute("touch -d 2020-01-01 n").commit(plain)
+		w.change("echo 1 > last")
+		r.execute("mv r n target; echo x | tee target/r target/n").commit(plain)
+		requireSaved(w, r, "the move", "target/r", "target/n")
+	}
+	runInParallel(t, tests)
+}
+
+func TestConcurrentBuildsThatMoveFilesDoNotConflict(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const rotate = "mv build/output build/previous; echo $run > build/output"
+		for _, c := range [][2]string{
+			{"run=own; " + rotate, "run=upstream; " + rotate},
+			{"mv r s; cp s build/copy", "cp r build/copy"},
+			{"ln r build/copy; echo x >> r", "cp r build/copy"},
+			{"rm r; sed -i s/1/2/ q; echo 2 | tee build/output build/new", "echo 3 | tee build/output build/new"},
+		} {
+			w := newWorkspace(t, cluster, "mkdir build; seq 99 > r; echo 1 | tee q build/output").setRules(moveRules)
+			r := w.mount(0, c[0])
+			w.change(c[1])
+			upstream := w.readHead()
+			r.commit(plain)
+			for path, content := range w.readHead() {
+				require.True(t, !strings.HasPrefix(path, "build/") || content == upstream[path], "%s after %s", path, c[0])
+			}
+		}
+	})
+}
+
+func TestSameMoveOfADirectoryWithOutputsMerges(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, `mkdir -p p/build; echo 1 > p/source; printf '\0' > p/build/output`).setRules(moveRules)
+		r := w.mount(0, "mv p q")
+		w.change("mv p q")
+		r.commit(text)
+		require.Equal(t, files{"q/source": "1\n", "q/build/output": "\x00"}, w.readHead())
+	})
+}
+
+func TestDeletedOutputDirectoryKeepsAFileThatUpstreamMovedThere(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, target := range []string{"p/build/r", "p/build/output"} {
+			start := func(script string) (*workspace, *run) {
+				w := newWorkspace(t, cluster, "mkdir -p p/build; seq 3 > r; echo 1 | tee p/build/output p/build/kept").setRules(moveRules)
+				r := w.mount(0, script+"; echo 1 > own")
+				w.change("mv r " + target)
+				return w, r
+			}
+			expected := files{"own": "1\n", "p/build/output": "1\n", "p/build/kept": "1\n"}
+			expected[target] = "1\n2\n3\n"
+			w, r := start("rm -r p/build")
+			require.Contains(t, listSkippedPaths(r.commit(text).Skipped), "p/build")
+			require.Equal(t, expected, w.readHead())
+			_, r = start("rm -r p/build")
+			r.rebase(mergeText)
+			require.Equal(t, expected, r.readFiles())
+
+			_, r = start("rm -r p")
+			require.Equal(t, []string{target}, listConflictPaths(r.failCommit(text, client.ErrConflict)))
+			require.Equal(t, []string{target}, listConflictPaths(r.failRebase(mergeText)))
+		}
+	})
+}
+
+// A movedFile is a saved file of a moveHistory. The flags describe it since its last commit.
+type movedFile struct {
+	path string
+	// isOutput says that a commit has saved it at a regenerable path, so that its later changes may be omitted.
+	isOutput bool
+	// isReplaced says that an editor gave it a new inode, so that only its content identifies it. isWritten says that it was edited in place.
+	isReplaced, isWritten bool
+	// needsInode says that its content or its old path no longer shows the move.
+	needsInode bool
+}
+
+// A moveHistory moves and edits saved files in one mount, between everything that can erase the evidence of a move.
+type moveHistory struct {
+	w       *workspace
+	r       *run
+	random  *rand.Rand
+	files   []*movedFile
+	canLive bool
+	steps   []string
+}
+
+// TestRandomMovesLoseNoFile checks that the head ends with each saved file at its last path and with its last content.
+// One that a commit has saved as an output may keep an earlier path.
+func TestRandomMovesLoseNoFile(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for seed := range uint64(*seedCount) {
+			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkRandomMoves(t, cluster, rand.New(rand.NewPCG(seed, 2))) })
+		}
+	})
+}
+
+func checkRandomMoves(t *testing.T, cluster *testcluster.Cluster, random *rand.Rand) {
+	h := &moveHistory{random: random, canLive: canCreateCgroups()}
+	script := "mkdir build src; for i in $(seq 0 29); do echo $i > build/output$i; done"
+	for index := range 6 {
+		h.files = append(h.files, &movedFile{path: fmt.Sprint([]string{"", "src/"}[index%2], "file", index)})
+		script += fmt.Sprintf("; seq -f 'file %d line %%g' 40 > %s", index, h.files[index].path)
+	}
+	h.w = newWorkspace(t, cluster, script).setRules(moveRules)
+	var options client.MountOptions
+	if h.canLive {
+		options.Cgroup = testcluster.NewCgroup(t, cgroup.AnyVersion).Path
+	}
+	h.r = h.w.mountWith(0, options)
+	defer func() {
+		if h.r.discard(); t.Failed() {
+			t.Log(strings.Join(h.steps, "\n"))
+		}
+	}()
+	for step := range 30 {
+		if random.IntN(4) == 0 {
+			h.saveOrReplaceMount(step)
+		} else {
+			h.changeFile(step, h.files[random.IntN(len(h.files))])
+		}
+	}
+	h.w.change("echo 1 > last")
+	h.r.commit(plain)
+	shown, head := h.r.readFiles(), h.w.readHead()
+	for _, file := range h.files {
+		if file.isOutput {
+			require.Contains(t, slices.Collect(maps.Values(head)), shown[file.path], file.path)
+		} else {
+			require.Equal(t, shown[file.path], head[file.path], file.path)
+		}
+		require.NotEmpty(t, shown[file.path], file.path)
+	}
+	for path := range head {
+		require.NotContains(t, path, "scratch")
+	}
+}
+
+func (h *moveHistory) execute(format string, arguments ...any) {
+	h.steps = append(h.steps, fmt.Sprintf(format, arguments...))
+	h.r.execute(h.steps[len(h.steps)-1])
+}
+
+func (h *moveHistory) changeFile(step int, file *movedFile) {
+	switch action := h.random.IntN(8); {
+	case action == 0 && !file.isOutput:
+		h.execute("echo %d >> %s", step, file.path)
+		file.isWritten = true
+	case action == 1 && !file.isOutput && !file.isReplaced:
+		h.execute("seq -f 'step %d line %%g' 40 > %s", step, file.path)
+		file.isWritten, file.needsInode = true, true
+	case action == 2 && !file.isOutput && !file.needsInode:
+		h.execute("sed -i '1i step %d' %s", step, file.path)
+		file.isReplaced = true
+	case action == 3:
+		h.execute("mkdir -p dist old; echo %d | tee dist/scratch old/scratch scratch.bak; rm dist/scratch; echo %d > dist/output", step, step)
+	default:
+		name, source := fmt.Sprint("moved", step), file.path
+		targets := []string{name, name + ".bak", "old/d/" + name, "build/" + name, "dist/d/" + name, "later/" + name}
+		if !file.isWritten && !file.isReplaced {
+			targets = append(targets, fmt.Sprint("build/output", step))
+		}
+		file.path = targets[h.random.IntN(len(targets))]
+		h.execute("mkdir -p %s; mv %s %s", path.Dir(file.path), source, file.path)
+		if h.random.IntN(3) == 0 && !file.isReplaced {
+			h.execute("echo new %d > %s", step, source)
+			file.needsInode = true
+		}
+	}
+}
+
+func (h *moveHistory) saveOrReplaceMount(step int) {
+	h.w.change(fmt.Sprintf("echo 1 > upstream%d.o", step))
+	action := []string{"commit", "commit of a path", "rebase", "live rebase", "resume", "new rule"}[h.random.IntN(6)]
+	h.steps = append(h.steps, action)
+	switch action {
+	case "commit":
+		h.r.commit(plain)
+		for _, file := range h.files {
+			*file = movedFile{path: file.path, isOutput: file.isOutput || strings.HasPrefix(file.path, "build/") || strings.HasPrefix(file.path, "dist/")}
+		}
+	case "commit of a path":
+		h.r.commit(client.CommitOptions{Paths: []string{"src"}})
+		for _, file := range h.files {
+			file.needsInode = true
+		}
+	case "resume":
+		h.r, h.canLive = h.w.migrate(h.r), false
+	case "new rule":
+		h.w.setRules(client.PathRules{Regenerable: moveRules.Regenerable, Exclude: append([]string{"later/"}, moveRules.Exclude...)})
+		fallthrough
+	default:
+		h.rebase(h.canLive && action == "live rebase")
+	}
+}
+
+// rebase follows the outputs back to their earlier paths, where storage has omitted their moves.
+func (h *moveHistory) rebase(isLive bool) {
+	before := h.r.readFiles()
+	h.r.rebase(client.RebaseOptions{Live: isLive})
+	after := h.r.readFiles()
+	for _, file := range h.files {
+		expected := before[file.path]
+		for _, path := range slices.Sorted(maps.Keys(after)) {
+			if file.isOutput && after[file.path] != expected && after[path] == expected {
+				file.path = path
+			}
+		}
+		require.Equal(h.w.t, expected, after[file.path], file.path)
+	}
+}
