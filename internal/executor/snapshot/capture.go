@@ -85,22 +85,28 @@ func (c *Capture) readScannedChunk(ctx context.Context, entry manifest.Entry, in
 }
 
 func (c *Capture) openFile(path string) (int, error) {
-	root := int(c.directory.Fd())
-	file, err := openAt(root, path, fileFlags, c.scanner.resolveFlags)
-	if !errors.Is(err, unix.EACCES) || !c.scanner.mayChangeModes {
-		return file, err
-	}
-	c.scanner.mutex.Lock()
-	defer c.scanner.mutex.Unlock()
-	return c.scanner.openDeniedFile(root, "", path)
+	return c.scanner.openPath(int(c.directory.Fd()), path, fileFlags, c.scanner.resolveFlags)
 }
 
-// openDeniedFile opens a file of this user although it, or directories above it, deny access. directory is at directoryPath.
-func (s *Scanner) openDeniedFile(directory int, directoryPath, path string) (file int, err error) {
+// openPath is openAt below the root of the scanner's directory, with the permissions that the scanner may add.
+func (s *Scanner) openPath(root int, path string, flags int, resolve uint64) (int, error) {
+	file, err := openAt(root, path, flags, resolve)
+	if !errors.Is(err, unix.EACCES) || !s.mayChangeModes {
+		return file, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.openDeniedPath(root, "", path, flags)
+}
+
+// openDeniedPath opens an entry of this user with fileFlags or O_PATH although it, or directories above it, deny access. directory is at directoryPath.
+func (s *Scanner) openDeniedPath(directory int, directoryPath, path string, entryFlags int) (file int, err error) {
 	name, rest, isDirectory := strings.Cut(path, "/")
-	flags, permission := fileFlags, uint32(0o400)
+	flags, permission := entryFlags, uint32(0o400)
 	if isDirectory {
 		flags, permission = directoryFlags, 0o500
+	} else if flags&unix.O_PATH != 0 {
+		return openAt(directory, name, flags, unix.RESOLVE_NO_XDEV)
 	}
 	descriptor, restoreMode, err := s.openDenied(directory, manifest.JoinPath(directoryPath, name), flags, permission)
 	if err != nil {
@@ -108,7 +114,7 @@ func (s *Scanner) openDeniedFile(directory int, directoryPath, path string) (fil
 	}
 	if file = descriptor; isDirectory {
 		defer unix.Close(descriptor)
-		file, err = s.openDeniedFile(descriptor, manifest.JoinPath(directoryPath, name), rest)
+		file, err = s.openDeniedPath(descriptor, manifest.JoinPath(directoryPath, name), rest, entryFlags)
 	}
 	if restoreErr := restoreMode(); restoreErr != nil && err == nil {
 		unix.Close(file)

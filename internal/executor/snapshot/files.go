@@ -38,7 +38,7 @@ func openAt(directory int, path string, flags int, resolve uint64) (int, error) 
 }
 
 // openWithPermission adds the permission bits that the owner lacks to name, and opens it.
-// The caller calls restoreMode when it no longer needs the permission.
+// The caller calls restoreMode when it no longer needs the permission. That keeps a mode that another process has set meanwhile.
 func openWithPermission(directory int, name string, flags int, permission uint32) (descriptor int, restoreMode func() error, err error) {
 	handle, err := openAt(directory, name, unix.O_PATH, unix.RESOLVE_NO_XDEV)
 	if err != nil {
@@ -54,12 +54,21 @@ func openWithPermission(directory int, name string, flags int, permission uint32
 	}
 	restoreMode = func() error {
 		defer unix.Close(handle)
-		return unix.Chmod(GetDescriptorPath(handle), stat.Mode&manifest.ModeMask)
+		return removePermission(handle, stat.Mode&manifest.ModeMask, permission)
 	}
 	if descriptor, err = unix.Open(GetDescriptorPath(handle), flags|unix.O_CLOEXEC, 0); err != nil {
 		return -1, nil, errors.Join(err, restoreMode())
 	}
 	return descriptor, restoreMode, nil
+}
+
+// removePermission gives the file that is open as descriptor its earlier mode, if it has that mode with permission added.
+func removePermission(descriptor int, mode, permission uint32) error {
+	var stat unix.Stat_t
+	if err := unix.Fstat(descriptor, &stat); err != nil || stat.Mode&manifest.ModeMask != mode|permission {
+		return err
+	}
+	return unix.Chmod(GetDescriptorPath(descriptor), mode)
 }
 
 // readNames returns the sorted names in a directory that was just opened.

@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 const modeRecordPrefix = "mode-"
@@ -25,35 +27,57 @@ type modeRecord struct {
 	Permission uint32 `json:"permission"`
 }
 
-// openDenied is openWithPermission for the entry at path, whose mode RestoreModes restores after a crash.
+// openDenied is openWithPermission for the entry at path, whose mode RestoreModes restores after a crash or a power loss.
+// The caller calls restoreMode before it closes descriptor. Further calls return the first result.
 func (s *Scanner) openDenied(directory int, path string, flags int, permission uint32) (descriptor int, restoreMode func() error, err error) {
 	_, name := manifest.SplitPath(path)
-	if name = cmp.Or(name, "."); s.StateDirectory == "" {
-		return openWithPermission(directory, name, flags, permission)
+	name = cmp.Or(name, ".")
+	recordPath, err := s.writeModeRecord(directory, name, path, permission)
+	if err != nil {
+		return -1, nil, err
+	}
+	descriptor, restore, err := openWithPermission(directory, name, flags, permission)
+	if err != nil {
+		return -1, nil, errors.Join(err, removeModeRecord(recordPath))
+	}
+	restoreMode = sync.OnceValue(func() error {
+		if err := restore(); err != nil || recordPath == "" {
+			return err
+		}
+		if err := unix.Fsync(descriptor); err != nil {
+			return err
+		}
+		return removeModeRecord(recordPath)
+	})
+	return descriptor, restoreMode, nil
+}
+
+// writeModeRecord returns the path of the record, or "" if the scanner has no private directory.
+func (s *Scanner) writeModeRecord(directory int, name, path string, permission uint32) (string, error) {
+	if s.StateDirectory == "" {
+		return "", nil
 	}
 	var stat unix.Stat_t
 	if err := unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return -1, nil, err
+		return "", err
+	}
+	data, err := json.Marshal(modeRecord{[]byte(path), stat.Ino, stat.Mode & manifest.ModeMask, permission})
+	if err != nil {
+		return "", err
 	}
 	recordPath := filepath.Join(s.StateDirectory, modeRecordPrefix+rand.Text())
-	data, err := json.Marshal(modeRecord{[]byte(path), stat.Ino, stat.Mode & manifest.ModeMask, permission})
-	if err == nil {
-		err = os.WriteFile(recordPath, data, 0o600)
+	return recordPath, durable.WriteFile(recordPath, data, 0o600)
+}
+
+// removeModeRecord is durable, because a record that returns would undo a later chmod of the run. It does nothing for "".
+func removeModeRecord(recordPath string) error {
+	if recordPath == "" {
+		return nil
 	}
-	var restore func() error
-	if err == nil {
-		descriptor, restore, err = openWithPermission(directory, name, flags, permission)
+	if err := os.Remove(recordPath); err != nil {
+		return err
 	}
-	if err != nil {
-		_ = os.Remove(recordPath) // It may not exist.
-		return -1, nil, err
-	}
-	return descriptor, func() error {
-		if err := restore(); err != nil {
-			return err
-		}
-		return os.Remove(recordPath)
-	}, nil
+	return durable.SyncDirectory(filepath.Dir(recordPath))
 }
 
 // RestoreModes takes back the permissions that a capture of an earlier process had added when it was killed.
@@ -76,14 +100,17 @@ func (s *Scanner) RestoreModes() error {
 			continue // The run has removed it.
 		}
 		var stat unix.Stat_t
-		if unix.Fstat(handle, &stat) == nil && stat.Ino == record.Inode && stat.Mode&manifest.ModeMask == record.Mode|record.Permission {
-			err = errors.Join(err, unix.Chmod(GetDescriptorPath(handle), record.Mode))
+		if unix.Fstat(handle, &stat) == nil && stat.Ino == record.Inode {
+			err = errors.Join(err, removePermission(handle, record.Mode, record.Permission))
 		}
 		unix.Close(handle)
 	}
+	if len(records) > 0 {
+		err = cmp.Or(err, unix.Syncfs(s.Root))
+	}
 	for _, entry := range entries {
 		if err == nil {
-			err = os.Remove(filepath.Join(s.StateDirectory, entry.Name()))
+			err = removeModeRecord(filepath.Join(s.StateDirectory, entry.Name()))
 		}
 	}
 	return err

@@ -57,6 +57,8 @@ type Updater struct {
 	// directory is -1 until the Updater's directory is open.
 	directory int
 	journal   *pb.UpdateJournal
+	// scanner is that of the staged update's capture.
+	scanner *Scanner
 	// stageName is the subdirectory that has the staged files.
 	stageName string
 	// stagedBytes is what the staged files need beyond the journal's exempt bytes, while the files that they replace exist.

@@ -63,6 +63,7 @@ type stager struct {
 // Stage prepares an update, and changes nothing in the mount. Apply or Discard must follow, also after an error.
 func (u *Updater) Stage(ctx context.Context, update Update) (*pb.UpdateJournal, error) {
 	s := &stager{Update: update, Updater: u}
+	u.scanner = update.Capture.scanner
 	defer func() {
 		for _, descriptor := range s.unsynced {
 			unix.Close(descriptor)

@@ -58,7 +58,7 @@ func (u *Updater) CheckUnused(tree manifest.Tree, dependentFiles []manifest.Entr
 }
 
 func (u *Updater) addFile(files *usage.FileSet, entry manifest.Entry) error {
-	descriptor, err := openAt(u.site.Published, entry.Path, unix.O_PATH|unix.O_NOFOLLOW, unix.RESOLVE_NO_XDEV)
+	descriptor, err := u.scanner.openPath(u.site.Published, entry.Path, unix.O_PATH|unix.O_NOFOLLOW, unix.RESOLVE_NO_XDEV)
 	if err == nil {
 		defer unix.Close(descriptor)
 		err = files.Add(descriptor, entry.Path)

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -179,10 +180,14 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 	switch fileType {
 	case unix.S_IFDIR:
 		n.kind = manifest.Directory
-		return w.withOpenNode(parent, name, path, n, directoryFlags, 0o500, func(directory int) error { return w.readDirectory(directory, path, n, previous) })
+		return w.withOpenNode(parent, name, path, n, directoryFlags, 0o500, func(directory int, _ func() error) error {
+			return w.readDirectory(directory, path, n, previous)
+		})
 	case unix.S_IFREG:
 		n.kind = manifest.File
-		return w.withOpenNode(parent, name, path, n, fileFlags, 0o400, func(file int) error { return w.readFile(file, path, n) })
+		return w.withOpenNode(parent, name, path, n, fileFlags, 0o400, func(file int, restoreMode func() error) error {
+			return w.readFile(file, path, n, restoreMode)
+		})
 	case unix.S_IFLNK:
 		n.kind = manifest.Symlink
 		return readLink(parent, name, n)
@@ -199,29 +204,28 @@ func readLink(parent int, name string, n *node) error {
 	return err
 }
 
+// A nodeReader may call restoreMode once it no longer needs the permission for which descriptor was opened.
+type nodeReader func(descriptor int, restoreMode func() error) error
+
 // withOpenNode calls function with a descriptor of n.
-func (w *walker) withOpenNode(parent int, name, path string, n *node, flags int, permission uint32, function func(descriptor int) error) (err error) {
+func (w *walker) withOpenNode(parent int, name, path string, n *node, flags int, permission uint32, function nodeReader) (err error) {
 	var descriptor int
+	restoreMode := func() error { return nil }
 	if w.mayChangeModes && n.version.mode&permission != permission {
-		var restoreMode func() error
 		if descriptor, restoreMode, err = w.openDenied(parent, path, flags, permission); err != nil {
 			return err
 		}
 		// Changing the mode changes the ctime, so only the content can tell whether two passes agree.
 		n.version.changedNanos = 0
-		defer func() {
-			if restoreErr := restoreMode(); err == nil {
-				err = restoreErr
-			}
-		}()
 	} else if descriptor, err = openAt(parent, name, flags, w.resolveFlags); err != nil {
 		return err
 	}
 	defer unix.Close(descriptor)
+	defer func() { err = cmp.Or(err, restoreMode()) }()
 	if err := w.checkReadable(descriptor, path); err != nil {
 		return err
 	}
-	return function(descriptor)
+	return function(descriptor, restoreMode)
 }
 
 func (w *walker) readDirectory(directory int, path string, n, previous *node) error {
@@ -272,7 +276,7 @@ func (w *walker) listDirectory(directory int, n *node) error {
 	return w.readOverlayAttributes(directory, n)
 }
 
-func (w *walker) readFile(file int, path string, n *node) (err error) {
+func (w *walker) readFile(file int, path string, n *node, restoreMode func() error) (err error) {
 	if n.attributes, err = readUnsavedAttributes(file, w.IsUpper); err != nil {
 		return err
 	}
@@ -294,6 +298,10 @@ func (w *walker) readFile(file int, path string, n *node) (err error) {
 	if n.isOpen, n.openCheckErr = CheckOpenForWriting(file, stat.Ino); n.isOpen && w.isBackground {
 		*n = node{name: n.name, skipReason: reasonBeingWritten}
 		return nil
+	}
+	// Hashing can take long, and a chmod of the run to the present mode would be undone after it.
+	if err := restoreMode(); err != nil {
+		return err
 	}
 	n.isOpen = n.isOpen || w.isMapped(n)
 	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
