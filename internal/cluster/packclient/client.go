@@ -116,6 +116,16 @@ func ConvertError(member *pb.Member, err error) error {
 	return apierror.New(code, "node %s: %w", member.GetName(), err)
 }
 
+// retryWhileBusy is retryRequests, and goes on for busyTimeout while operation fails as busy.
+// A busy node is serving other requests, so RetryTimeout, which detects an outage, does not apply.
+func (c *Client) retryWhileBusy(ctx context.Context, busyTimeout time.Duration, operation func() error) error {
+	for deadline := time.Now().Add(busyTimeout); ; {
+		if err := c.retryRequests(ctx, operation); !apierror.HasCode(err, apierror.Busy) || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return err
+		}
+	}
+}
+
 // retryRequests repeats operation for RetryTimeout, or until it returns a permanent error.
 func (c *Client) retryRequests(ctx context.Context, operation func() error) error {
 	policy := retry.Policy{InitialDelay: 20 * time.Millisecond, MaxDelay: time.Second, Timeout: c.RetryTimeout}

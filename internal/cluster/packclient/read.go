@@ -105,7 +105,7 @@ func (e deliveryError) Error() string { return e.cause.Error() }
 
 func (b *readBatch) readAll(ctx context.Context) error {
 	for len(b.refs) > 0 {
-		err := b.client.retryRequests(ctx, func() error {
+		err := b.client.retryWhileBusy(ctx, maxBusyWait, func() error {
 			b.isDelivered = make([]bool, len(b.refs))
 			err := b.readRound(ctx)
 			if failure, ok := errors.AsType[deliveryError](err); ok {

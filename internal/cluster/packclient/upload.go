@@ -34,8 +34,8 @@ const (
 	maxPipelinedBytes     = 4 * pack.MaxSize
 	minPipelinedPackBytes = 12 << 20
 
-	// maxBusyWait is how long a large pack waits for busy nodes. Its failure would orphan every pack of the request.
-	// It is half of the upload grace period, so that the first receipts are still valid.
+	// maxBusyWait is how long a read or a large pack waits for busy nodes without progress.
+	// It is half of the upload grace period, so that the receipt of the pack's first replica is still valid.
 	maxBusyWait = 5 * time.Minute
 	// uploadSilencePeriod is the time without progress after which a large upload is hedged even under overload.
 	uploadSilencePeriod = 5 * time.Second
@@ -269,13 +269,11 @@ func (c *Client) storeReplicas(ctx context.Context, layout pack.Layout, data []b
 			return err
 		}
 	}
-	deadline := time.Now().Add(maxBusyWait)
-	err := c.retryRequests(ctx, addMissingReplicas)
-	// A busy node is storing other packs, so RetryTimeout, which detects an outage, does not apply.
-	for apierror.HasCode(err, apierror.Busy) && isLargeUpload(layout.GetShardHeader(0)) && time.Now().Before(deadline) {
-		err = c.retryRequests(ctx, addMissingReplicas)
+	var busyTimeout time.Duration
+	if isLargeUpload(layout.GetShardHeader(0)) {
+		busyTimeout = maxBusyWait
 	}
-	if err != nil {
+	if err := c.retryWhileBusy(ctx, busyTimeout, addMissingReplicas); err != nil {
 		return fmt.Errorf("upload pack %s: %w", layout.PackID, err)
 	}
 	return nil

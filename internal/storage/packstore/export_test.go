@@ -44,3 +44,10 @@ func (s *Store) ReclaimSpace(ctx context.Context, bootID uint64) error {
 	s.probePeers(ctx)
 	return s.reclaimSpace(ctx, bootID)
 }
+
+// OccupyExecutorReads takes every slot for the reads of executors, until release is called.
+func (s *Store) OccupyExecutorReads() (release func()) {
+	class := s.admission.executorReads
+	_ = class.slots.Acquire(context.Background(), class.limit) // It fails only with its context.
+	return func() { class.slots.Release(class.limit) }
+}

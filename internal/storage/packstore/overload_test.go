@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -67,4 +68,19 @@ func TestConcurrentLargeUploadsWaitForBusyNodes(t *testing.T) {
 		}
 	}
 	require.Less(t, float64(storedBytes)/(uploadCount*uploadBytes), 1.2*replicaCount)
+}
+
+func TestReadWaitsForABusyNode(t *testing.T) {
+	cluster := packtest.Start(t, 1, packstore.Config{})
+	node, workspace := cluster.Nodes[0], cluster.CreateWorkspace(packtest.GenerateContent(1, 1000))
+	cluster.Client.RetryTimeout = time.Nanosecond
+	release := node.Store.OccupyExecutorReads()
+	var readCount atomic.Int64
+	node.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if packtest.IsRangeRead(request) && request.TLS.PeerCertificates[0].Subject.CommonName == "executor" && readCount.Add(1) == 4 {
+			release()
+		}
+		next.ServeHTTP(writer, request)
+	})
+	require.NoError(t, workspace.Read(t.Context(), cluster.Client))
 }
