@@ -242,7 +242,7 @@ func (a *app) newClusterDeclareLostCommand() *cobra.Command {
 The named nodes are removed without a quorum. Run it on one survivor, and restart that node
 within 15 minutes; it tells the other survivors, which must all be running.
 The override is refused, or discarded, if a named node answers before that restart.
-It is not needed while a majority runs, nor for nodes that return with empty disks.
+It is not needed while a majority runs, nor if only a minority returns with empty disks.
 
 `+dataLossWarning,
 		"snapws cluster declare-lost --identity-dir /etc/snapws/storage --accept-data-loss storage-2 storage-3 storage-4",

@@ -190,7 +190,27 @@ func (r *Replica) finishPoll() {
 			position = report.GetLast()
 		}
 	}
+	if r.hasEmptyMajority(certainIDs) {
+		if r.tick%waitLogTicks == 1 {
+			r.logger.Error("a majority of the voters has no data, so commits may be lost; stop those nodes, and run 'cluster declare-lost' on one that has data")
+		}
+		return
+	}
 	r.setFence(term, position, hasLeader)
+}
+
+// hasEmptyMajority reports whether this member and most of the other voters, which have all answered, have no log. That exceeds the fault
+// model. Starting would reuse the generations of lost commits without the fence that the override sets for earlier mounts.
+func (r *Replica) hasEmptyMajority(voterIDs []uint64) bool {
+	voterIDs = slices.Compact(slices.Sorted(slices.Values(voterIDs)))
+	voterIDs = slices.DeleteFunc(voterIDs, r.isRemoved)
+	emptyCount := 0
+	for _, id := range voterIDs {
+		if id == r.id || r.recovery.reports[id].GetLast().GetIndex() == 0 {
+			emptyCount++
+		}
+	}
+	return r.raft == nil && r.log.last.GetIndex() == 0 && 2*emptyCount > len(voterIDs)
 }
 
 // setFence sets P, and starts Raft in a term above T if it is stopped.
