@@ -92,8 +92,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return fmt.Errorf("open the log in %q: %w", config.DataDirectory, err)
 	}
+	// Any other failure to read the state is left to recovery.
+	retentionErr := local.ReadState(func(view *state.View) error { return view.CheckRestoredRetention(config.Retention) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if apierror.HasCode(retentionErr, apierror.InvalidArgument) {
+		cancel()
+		return errors.Join(retentionErr, local.Run(ctx)) // Run closes the databases.
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return local.Run(ctx) })
 
