@@ -20,8 +20,8 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	if err := errors.Join(reservationErr, workspaceErr); err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "%w", err)
 	}
-	if len(read.GetPaths()) > state.MaxListLength {
-		return nil, apierror.New(apierror.LimitExceeded, "the reservation has %d paths, and the limit is %d", len(read.GetPaths()), state.MaxListLength)
+	if count := max(len(read.GetPaths()), len(request.GetGlobs())); count > state.MaxListLength {
+		return nil, apierror.New(apierror.LimitExceeded, "the reservation has %d paths or globs, and the limit is %d", count, state.MaxListLength)
 	}
 	if err := s.checkLeader(); err != nil {
 		return nil, err
@@ -29,6 +29,9 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	paths := make([]string, len(read.GetPaths()))
 	for index, path := range read.GetPaths() {
 		paths[index] = string(path)
+	}
+	for _, glob := range request.GetGlobs() {
+		paths = append(paths, reservation.GetGlobPath(string(glob.GetPath()), glob.GetGlob()))
 	}
 	if s.isReservationHeld(request.GetHeldReservationId()) {
 		paths = nil // The writer would wait for itself.

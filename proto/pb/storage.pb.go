@@ -224,8 +224,10 @@ type ReserveRequest struct {
 	Kind ReservationKind `protobuf:"varint,4,opt,name=kind,proto3,enum=snapws.v1.ReservationKind" json:"kind,omitempty"`
 	// Since version 2. As in Commit. While that reservation is held, this one locks no path.
 	HeldReservationId []byte `protobuf:"bytes,5,opt,name=held_reservation_id,json=heldReservationId,proto3" json:"held_reservation_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The reservation also covers each present or later match of these. Only path and glob count.
+	Globs         []*Precondition `protobuf:"bytes,6,rep,name=globs,proto3" json:"globs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReserveRequest) Reset() {
@@ -289,6 +291,13 @@ func (x *ReserveRequest) GetKind() ReservationKind {
 func (x *ReserveRequest) GetHeldReservationId() []byte {
 	if x != nil {
 		return x.HeldReservationId
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetGlobs() []*Precondition {
+	if x != nil {
+		return x.Globs
 	}
 	return nil
 }
@@ -2423,13 +2432,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
 	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\x12&\n" +
-	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\xfc\x01\n" +
+	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\xab\x02\n" +
 	"\x0eReserveRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\x120\n" +
 	"\x06append\x18\x03 \x01(\v2\x18.snapws.v1.PendingAppendR\x06append\x12.\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1a.snapws.v1.ReservationKindR\x04kind\x12.\n" +
-	"\x13held_reservation_id\x18\x05 \x01(\fR\x11heldReservationId\"7\n" +
+	"\x13held_reservation_id\x18\x05 \x01(\fR\x11heldReservationId\x12-\n" +
+	"\x05globs\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\x05globs\"7\n" +
 	"\rPendingAppend\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"B\n" +
@@ -2681,32 +2691,33 @@ var file_storage_proto_goTypes = []any{
 	nil,                                  // 41: snapws.v1.OpenMountInfo.LabelsEntry
 	(*Command)(nil),                      // 42: snapws.v1.Command
 	(*Result)(nil),                       // 43: snapws.v1.Result
-	(*WorkspaceInfo)(nil),                // 44: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),               // 45: snapws.v1.GenerationInfo
-	(*Entry)(nil),                        // 46: snapws.v1.Entry
-	(*InlineChunk)(nil),                  // 47: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                   // 48: snapws.v1.NodeStatus
-	(*Membership)(nil),                   // 49: snapws.v1.Membership
-	(*MemberSettings)(nil),               // 50: snapws.v1.MemberSettings
-	(*Member)(nil),                       // 51: snapws.v1.Member
-	(*PollChangesRequest)(nil),           // 52: snapws.v1.PollChangesRequest
-	(*ReadPathRequest)(nil),              // 53: snapws.v1.ReadPathRequest
-	(*ListCheckpointsRequest)(nil),       // 54: snapws.v1.ListCheckpointsRequest
-	(*FindCommittedChangesRequest)(nil),  // 55: snapws.v1.FindCommittedChangesRequest
-	(*ListUsageRequest)(nil),             // 56: snapws.v1.ListUsageRequest
-	(*PurgeRequest)(nil),                 // 57: snapws.v1.PurgeRequest
-	(*ListContentHoldersRequest)(nil),    // 58: snapws.v1.ListContentHoldersRequest
-	(*ListPurgesRequest)(nil),            // 59: snapws.v1.ListPurgesRequest
-	(*RevokeIdentity)(nil),               // 60: snapws.v1.RevokeIdentity
-	(*PackedEntries)(nil),                // 61: snapws.v1.PackedEntries
-	(*PollChangesResponse)(nil),          // 62: snapws.v1.PollChangesResponse
-	(*ReadPathResponse)(nil),             // 63: snapws.v1.ReadPathResponse
-	(*ListCheckpointsResponse)(nil),      // 64: snapws.v1.ListCheckpointsResponse
-	(*FindCommittedChangesResponse)(nil), // 65: snapws.v1.FindCommittedChangesResponse
-	(*ListUsageResponse)(nil),            // 66: snapws.v1.ListUsageResponse
-	(*PurgePlan)(nil),                    // 67: snapws.v1.PurgePlan
-	(*PurgeResponse)(nil),                // 68: snapws.v1.PurgeResponse
-	(*ListPurgesResponse)(nil),           // 69: snapws.v1.ListPurgesResponse
+	(*Precondition)(nil),                 // 44: snapws.v1.Precondition
+	(*WorkspaceInfo)(nil),                // 45: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),               // 46: snapws.v1.GenerationInfo
+	(*Entry)(nil),                        // 47: snapws.v1.Entry
+	(*InlineChunk)(nil),                  // 48: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                   // 49: snapws.v1.NodeStatus
+	(*Membership)(nil),                   // 50: snapws.v1.Membership
+	(*MemberSettings)(nil),               // 51: snapws.v1.MemberSettings
+	(*Member)(nil),                       // 52: snapws.v1.Member
+	(*PollChangesRequest)(nil),           // 53: snapws.v1.PollChangesRequest
+	(*ReadPathRequest)(nil),              // 54: snapws.v1.ReadPathRequest
+	(*ListCheckpointsRequest)(nil),       // 55: snapws.v1.ListCheckpointsRequest
+	(*FindCommittedChangesRequest)(nil),  // 56: snapws.v1.FindCommittedChangesRequest
+	(*ListUsageRequest)(nil),             // 57: snapws.v1.ListUsageRequest
+	(*PurgeRequest)(nil),                 // 58: snapws.v1.PurgeRequest
+	(*ListContentHoldersRequest)(nil),    // 59: snapws.v1.ListContentHoldersRequest
+	(*ListPurgesRequest)(nil),            // 60: snapws.v1.ListPurgesRequest
+	(*RevokeIdentity)(nil),               // 61: snapws.v1.RevokeIdentity
+	(*PackedEntries)(nil),                // 62: snapws.v1.PackedEntries
+	(*PollChangesResponse)(nil),          // 63: snapws.v1.PollChangesResponse
+	(*ReadPathResponse)(nil),             // 64: snapws.v1.ReadPathResponse
+	(*ListCheckpointsResponse)(nil),      // 65: snapws.v1.ListCheckpointsResponse
+	(*FindCommittedChangesResponse)(nil), // 66: snapws.v1.FindCommittedChangesResponse
+	(*ListUsageResponse)(nil),            // 67: snapws.v1.ListUsageResponse
+	(*PurgePlan)(nil),                    // 68: snapws.v1.PurgePlan
+	(*PurgeResponse)(nil),                // 69: snapws.v1.PurgeResponse
+	(*ListPurgesResponse)(nil),           // 70: snapws.v1.ListPurgesResponse
 }
 var file_storage_proto_depIdxs = []int32{
 	42, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
@@ -2715,87 +2726,88 @@ var file_storage_proto_depIdxs = []int32{
 	17, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
 	4,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
 	0,  // 5: snapws.v1.ReserveRequest.kind:type_name -> snapws.v1.ReservationKind
-	43, // 6: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
-	16, // 7: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	44, // 8: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	45, // 9: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	46, // 10: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	47, // 11: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	46, // 12: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
-	40, // 13: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
-	18, // 14: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	47, // 15: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	42, // 16: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	43, // 17: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	41, // 18: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
-	23, // 19: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	28, // 20: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
-	48, // 21: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	49, // 22: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	50, // 23: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
-	51, // 24: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
-	49, // 25: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
-	1,  // 26: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	3,  // 27: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	5,  // 28: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	9,  // 29: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	10, // 30: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	12, // 31: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	14, // 32: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	15, // 33: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
-	52, // 34: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
-	53, // 35: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
-	17, // 36: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	7,  // 37: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
-	20, // 38: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	22, // 39: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	54, // 40: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	55, // 41: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
-	27, // 42: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	25, // 43: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
-	30, // 44: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	56, // 45: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	57, // 46: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
-	58, // 47: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
-	59, // 48: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
-	32, // 49: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	34, // 50: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	36, // 51: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
-	37, // 52: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
-	60, // 53: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
-	2,  // 54: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	19, // 55: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	6,  // 56: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	44, // 57: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	11, // 58: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	13, // 59: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	16, // 60: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	61, // 61: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
-	62, // 62: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
-	63, // 63: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
-	19, // 64: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	8,  // 65: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
-	21, // 66: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	24, // 67: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	64, // 68: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	65, // 69: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
-	29, // 70: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	26, // 71: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
-	31, // 72: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	66, // 73: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	67, // 74: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
-	68, // 75: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
-	69, // 76: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
-	33, // 77: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	35, // 78: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	39, // 79: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
-	39, // 80: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
-	38, // 81: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
-	54, // [54:82] is the sub-list for method output_type
-	26, // [26:54] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	44, // 6: snapws.v1.ReserveRequest.globs:type_name -> snapws.v1.Precondition
+	43, // 7: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
+	16, // 8: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	45, // 9: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	46, // 10: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	47, // 11: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	48, // 12: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	47, // 13: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	40, // 14: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
+	18, // 15: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
+	48, // 16: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	42, // 17: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	43, // 18: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	41, // 19: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	23, // 20: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
+	28, // 21: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
+	49, // 22: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	50, // 23: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	51, // 24: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
+	52, // 25: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	50, // 26: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	1,  // 27: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
+	3,  // 28: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	5,  // 29: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	9,  // 30: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	10, // 31: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	12, // 32: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	14, // 33: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	15, // 34: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
+	53, // 35: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
+	54, // 36: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
+	17, // 37: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	7,  // 38: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
+	20, // 39: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	22, // 40: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	55, // 41: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	56, // 42: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
+	27, // 43: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	25, // 44: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
+	30, // 45: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	57, // 46: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	58, // 47: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
+	59, // 48: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
+	60, // 49: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
+	32, // 50: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	34, // 51: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	36, // 52: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	37, // 53: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	61, // 54: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
+	2,  // 55: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	19, // 56: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	6,  // 57: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	45, // 58: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	11, // 59: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	13, // 60: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	16, // 61: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	62, // 62: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
+	63, // 63: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
+	64, // 64: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
+	19, // 65: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	8,  // 66: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
+	21, // 67: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	24, // 68: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	65, // 69: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	66, // 70: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
+	29, // 71: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	26, // 72: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
+	31, // 73: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	67, // 74: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	68, // 75: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
+	69, // 76: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
+	70, // 77: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
+	33, // 78: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	35, // 79: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	39, // 80: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	39, // 81: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	38, // 82: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
+	55, // [55:83] is the sub-list for method output_type
+	27, // [27:55] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_storage_proto_init() }

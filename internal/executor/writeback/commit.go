@@ -104,6 +104,9 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	} else {
 		response, err = c.mergeUntilAccepted(ctx)
 	}
+	if apierror.HasCode(err, apierror.Conflict) {
+		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)
+	}
 	return response, l.explainRefusal(err)
 }
 

@@ -34,6 +34,9 @@ type Reservation struct {
 func (w *Writer) Reserve(ctx context.Context, request *pb.ReserveRequest) (*Reservation, *pb.ReadEntriesResponse, error) {
 	r := &Reservation{ID: id.New[id.Reservation](), writer: w}
 	request.ReservationId = r.ID.Bytes()
+	if request.GetKind() == pb.ReservationKind_RESERVATION_KIND_RERUN {
+		request.Globs = w.conflictGlobs.listGlobs(request.GetRead())
+	}
 	start := time.Now()
 	progress.From(ctx).Enter(progress.PhaseReservation)
 	response, err := w.callReserve(ctx, request)

@@ -36,13 +36,14 @@ type Writer struct {
 	uploadBytes *semaphore.Weighted
 	mergeBytes  *semaphore.Weighted
 	// reservations maps the ID of each reservation that is being renewed, as a string, to it.
-	reservations sync.Map
+	reservations  sync.Map
+	conflictGlobs conflictGlobs
 }
 
 // New returns a Writer.
 func New(storage *storageclient.Client, packs *packclient.Client, fetcher *fetch.Fetcher, session *session.Session, store *mountstore.Store) *Writer {
 	return &Writer{
-		storage: storage, packs: packs, fetcher: fetcher, session: session, store: store,
+		storage: storage, packs: packs, fetcher: fetcher, session: session, store: store, conflictGlobs: newConflictGlobs(),
 		uploadBytes: semaphore.NewWeighted(maxUploadBytes), mergeBytes: semaphore.NewWeighted(getMaxMergeBytes()),
 	}
 }

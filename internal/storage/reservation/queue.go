@@ -43,7 +43,8 @@ var (
 )
 
 type reservation struct {
-	session string
+	session   string
+	workspace id.Workspace
 	// ticket is in Queue.locks, and arrival in Queue.arrivals.
 	ticket, arrival *ticket
 	// ended is closed when the reservation leaves the queue.
@@ -63,6 +64,7 @@ type Queue struct {
 	locks lockTable
 	// arrivals has every reservation, and parks none. A rerun enters locks once it is granted here.
 	arrivals     lockTable
+	globs        globTable
 	ticketCount  uint64
 	claimCount   int
 	reservations map[id.Reservation]*reservation
@@ -73,7 +75,7 @@ type Queue struct {
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
 	released, _ := simplelru.NewLRU[id.Reservation, struct{}](maxReservations, nil) // It fails only for a size below 1.
-	return &Queue{locks: lockTable{}, arrivals: lockTable{}, reservations: map[id.Reservation]*reservation{}, released: released}
+	return &Queue{locks: lockTable{}, arrivals: lockTable{}, globs: globTable{}, reservations: map[id.Reservation]*reservation{}, released: released}
 }
 
 // Reserve waits until all paths are reserved for session. For a reservation that is held already, it renews it.
@@ -92,10 +94,10 @@ func (q *Queue) Reserve(
 			defer q.mutex.Unlock()
 			return apierror.New(apierror.Busy, "%d writers are queued already, for %d paths and their ancestors", len(q.reservations), q.claimCount)
 		}
-		current = &reservation{session: session, ended: make(chan struct{})}
+		current = &reservation{session: session, workspace: workspace, ended: make(chan struct{})}
 		q.reservations[reservationID] = current
 		reservationCount.Inc()
-		modes := listModes(paths, appended)
+		modes := q.globs.addClaims(workspace, listModes(paths, appended))
 		if kind == pb.ReservationKind_RESERVATION_KIND_RESTORE {
 			modes[stageLockPath] = modeExclusive
 		}
@@ -103,7 +105,8 @@ func (q *Queue) Reserve(
 			current.deadline, current.limit = time.Now().Add(Timeout), time.Now().Add(MaxDuration)
 			current.timer = time.AfterFunc(Timeout, func() { q.expire(reservationID, current) })
 		})
-		current.arrival = newTicket(workspace, listModes(paths, nil), nil, func() {})
+		current.arrival = newTicket(workspace, q.globs.addClaims(workspace, listModes(paths, nil)), nil, func() {})
+		q.globs.add(workspace, reservationID, paths)
 		if q.claimCount += len(current.arrival.claims); kind == pb.ReservationKind_RESERVATION_KIND_RERUN {
 			current.arrival.onGrant = func() { q.locks.enqueue(current.ticket) }
 		} else {
@@ -188,6 +191,7 @@ func (q *Queue) remove(reservationID id.Reservation) {
 	}
 	close(removed.ended)
 	q.claimCount -= len(removed.arrival.claims)
+	q.globs.remove(removed.workspace, reservationID)
 	q.locks.remove(removed.ticket)
 	q.arrivals.remove(removed.arrival)
 }
@@ -252,7 +256,7 @@ func (q *Queue) AdmitStage(ctx context.Context, workspace id.Workspace) (finish 
 
 func (q *Queue) acquireLocks(ctx context.Context, workspace id.Workspace, modes map[string]lockMode, willConflict func() bool) (finish func(), err error) {
 	q.mutex.Lock()
-	request := q.newTicket(workspace, modes, nil, func() {})
+	request := q.newTicket(workspace, q.globs.addClaims(workspace, modes), nil, func() {})
 	q.locks.enqueue(request)
 	isGranted := request.waitingCount == 0
 	q.mutex.Unlock()
