@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
@@ -41,17 +40,4 @@ func TestUndeclaredOutputOfAnOldInputLooksCurrent(t *testing.T) {
 	f.writeFile(builder, "output", f.readFile(builder, "input"))
 	f.commitMount(builder)
 	expectedfailure.Run(t, "stale-outputs-look-current", `built from "old" and looks current`, func() error { return f.checkOutputTime("output", "input") })
-}
-
-func TestOutputCommittedWithoutItsSourceLooksCurrent(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	f.createWorkspace("ws", map[string]string{"main.c": "old", "Makefile": "main.o: main.c\n\tcp main.c main.o\n"})
-	directory := f.mountWorkspace("ws")
-	f.writeFile(directory, "main.c", "new")
-	f.writeFile(directory, "main.o", "new")
-	expectedfailure.Run(t, "stale-outputs-look-current", `built from "new" and looks current`, func() error {
-		_, err := f.client.Commit(t.Context(), directory, client.CommitOptions{Paths: []string{"main.o"}})
-		require.NoError(t, err)
-		return f.checkOutputTime("main.o", "main.c")
-	})
 }

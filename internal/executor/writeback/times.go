@@ -41,6 +41,8 @@ type timePlan struct {
 	rankedTimes  []int64
 	ranksOutputs bool
 	outputInputs [][]byte
+	// isBackdated has the outputs that are saved without a changed input.
+	isBackdated map[string]bool
 }
 
 // findTouches returns the files and symbolic links whose time alone differs from what the mount last saved.
@@ -101,6 +103,9 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 		c.addTimeWrite(entry, role)
 	}
 	if hasOutputs {
+		if err := c.backdateUnsavedBuilds(ctx, classifier.inputs); err != nil {
+			return err
+		}
 		c.addLocalTimes()
 	}
 	c.rankTimes()
@@ -279,7 +284,7 @@ func (c *commit) addTimes(p *proposal) (*proposal, error) {
 	}
 	touched, err := c.listSavedTimes()
 	extended := *p
-	extended.writes = c.addTimeWrites(p.writes)
+	extended.writes = convertAll(c.addTimeWrites(p.writes), c.times.backdateWrite)
 	extended.savedPaths = func(yield func(*pb.SavedPath) bool) {
 		for saved := range p.savedPaths {
 			path := saved.GetEntry().GetPath()
@@ -303,7 +308,7 @@ func (c *commit) listSavedTimes() (messages []*pb.SavedPath, err error) {
 		}
 		saved := c.saved[w.entry.Path]
 		message := &pb.SavedPath{Entry: w.entry.ToProto(), BaseGeneration: uint64(saved.baseGeneration), Diverged: saved.diverged, IsTimeOnly: true, Role: w.role}
-		if w.entry.Kind == manifest.File {
+		if message.ChangeSetId, message.ResumedDigest = []byte(saved.changeSetID), []byte(saved.resumedDigest); w.entry.Kind == manifest.File {
 			message.DirectoryId = uint64(c.capture.FindFileOrigin(w.entry.Path).ID)
 		}
 		if saved.diverged {

@@ -13,6 +13,9 @@ const (
 	maxAdvancedNanos = 1<<63 - 1 - int64(24*time.Hour)
 )
 
+// BackdatedNanos is the time of an output that must be rebuilt. It is 2 January 1980, the first day that ZIP files can hold in every time zone.
+const BackdatedNanos = int64(315_619_200 * time.Second)
+
 // AdvanceTime returns modifiedNanos, or else the earliest time for rank that is newer than floorNanos.
 // Files whose ranks ascend with their times keep their order.
 func AdvanceTime(modifiedNanos, floorNanos int64, rank uint32) int64 {

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
@@ -32,9 +31,6 @@ const (
 	// maxOmittedTimeBytes bounds the paths in Omissions.time_paths.
 	maxOmittedTimeBytes = 64 << 10
 )
-
-// backdatedNanos is the time of an output that must be rebuilt. It is the first day that ZIP files can hold in every time zone.
-var backdatedNanos = time.Date(1980, time.January, 2, 0, 0, 0, 0, time.UTC).UnixNano()
 
 // concurrency is what other mounts have committed after the mount's generation. The zero value stands for nothing.
 type concurrency struct {
@@ -187,7 +183,7 @@ func (e *editor) adjustTime(change *pb.Change, old, entry manifest.Entry) manife
 			entry.ModifiedNanos = max(entry.ModifiedNanos, old.ModifiedNanos)
 		}
 	case role == pb.ChangeRole_CHANGE_ROLE_OUTPUT && c.hasInputChanges:
-		entry.ModifiedNanos, getOmissions(e.progress).BackdatesOutputs = backdatedNanos, true
+		entry.ModifiedNanos, getOmissions(e.progress).BackdatesOutputs = manifest.BackdatedNanos, true
 	case role == pb.ChangeRole_CHANGE_ROLE_SOURCE, role == pb.ChangeRole_CHANGE_ROLE_PYTHON_SOURCE:
 		if c.hasOutputs {
 			entry.ModifiedNanos = manifest.AdvanceTime(entry.ModifiedNanos, c.newestOutputNanos, change.TimeRank)
