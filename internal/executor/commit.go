@@ -279,6 +279,7 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	storing.Go(storeTimes)
 	defer storing.Wait() //nolint:errcheck // CheckReplaced reports the error, unless an earlier one ends the rebase.
 	spec.Changes, spec.ReadChunk, spec.Replaces = plan.Changes, plan.ReadChunk, m.snapshot
+	spec.Layouts = capture.ListFileLayouts(plan.Changes)
 	spec.CheckReplaced = func(final *snapshot.Capture) error {
 		for before, after := range manifest.Diff(capture.Tree, final.Tree) {
 			if !before.HasSameContent(after) || after.Kind != manifest.Directory {

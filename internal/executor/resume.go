@@ -82,6 +82,7 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	}
 	spec := s.newSpec(next)
 	spec.Changes, spec.ReadChunk, spec.ExemptBytes = plan.Changes, plan.ReadChunk, description.GetState().GetRebased().GetExemptBytes()
+	spec.Layouts = description.GetLayouts()
 	if err := s.mountSnapshot(ctx, next, spec); err != nil {
 		if size := plan.CountNewBytes() - spec.ExemptBytes; apierror.HasCode(err, apierror.NoSpace) && spec.SizeLimit > 0 && size > spec.SizeLimit {
 			return apierror.New(apierror.LimitExceeded, "checkpoint %s has %d bytes of changed files, and the mount's size limit is %d",

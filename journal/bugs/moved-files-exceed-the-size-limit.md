@@ -12,6 +12,8 @@ The exempt files are now counted by content in the old mount, and passed on thro
 
 **Cost.** Two more passes over the changes of a rebase, and one for a checkpoint; not measured. A run that deletes such a copy can use its space until its next rebase.
 
-**Not covered.** A sparse file is still written densely, and counts in full. A second hard link to the same content counts as a copy, because a run could otherwise fill the disk with links and a rebase.
+**Holes and links.** The new mount wrote a sparse file densely, and each hard link as a copy. Exempting links would let a run fill the disk, so a rebase and a checkpoint
+now record which changed files have holes or share an inode, and an overlay writes them that way. Only a file that had a hole gets any. That costs one `fstat` for each changed file; not measured.
+Links that a rebase gives different contents or times still become copies.
 
 **Tests.** `test/writeback/movedfiles_test.go`.

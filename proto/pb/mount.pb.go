@@ -356,6 +356,7 @@ type SavedPath struct {
 	// Storage has other content than entry, because a merge changed or skipped the path.
 	Diverged bool `protobuf:"varint,3,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The bytes of a merged file, which storage never received. The next merge uses them as the common ancestor.
+	// In a checkpoint also those of a file that a live rebase brought in from a generation that is collected.
 	Content []byte `protobuf:"bytes,4,opt,name=content,proto3" json:"content,omitempty"`
 	// Only the modification time is saved, so the path's base does not advance.
 	IsTimeOnly bool `protobuf:"varint,10,opt,name=is_time_only,json=isTimeOnly,proto3" json:"is_time_only,omitempty"`
@@ -580,6 +581,7 @@ type CheckpointDescription struct {
 	TornPaths [][]byte `protobuf:"bytes,8,rep,name=torn_paths,json=tornPaths,proto3" json:"torn_paths,omitempty"`
 	// The number of changed files by content key that do not count against a size limit.
 	ExemptFiles   map[string]int64 `protobuf:"bytes,9,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Layouts       []*FileLayout    `protobuf:"bytes,30,rep,name=layouts,proto3" json:"layouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +679,67 @@ func (x *CheckpointDescription) GetExemptFiles() map[string]int64 {
 	return nil
 }
 
+func (x *CheckpointDescription) GetLayouts() []*FileLayout {
+	if x != nil {
+		return x.Layouts
+	}
+	return nil
+}
+
+// How a changed file takes less space in a mount than its entries say.
+type FileLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hard links of the file.
+	Paths         [][]byte `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	IsSparse      bool     `protobuf:"varint,2,opt,name=is_sparse,json=isSparse,proto3" json:"is_sparse,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileLayout) Reset() {
+	*x = FileLayout{}
+	mi := &file_mount_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileLayout) ProtoMessage() {}
+
+func (x *FileLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileLayout.ProtoReflect.Descriptor instead.
+func (*FileLayout) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FileLayout) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *FileLayout) GetIsSparse() bool {
+	if x != nil {
+		return x.IsSparse
+	}
+	return false
+}
+
 // The path that a saved directory had in the mount, which may have renamed it.
 type DirectoryLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -688,7 +751,7 @@ type DirectoryLocation struct {
 
 func (x *DirectoryLocation) Reset() {
 	*x = DirectoryLocation{}
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +763,7 @@ func (x *DirectoryLocation) String() string {
 func (*DirectoryLocation) ProtoMessage() {}
 
 func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +776,7 @@ func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLocation.ProtoReflect.Descriptor instead.
 func (*DirectoryLocation) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{4}
+	return file_mount_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DirectoryLocation) GetSavedPath() []byte {
@@ -751,7 +814,7 @@ type CommitOutcome struct {
 
 func (x *CommitOutcome) Reset() {
 	*x = CommitOutcome{}
-	mi := &file_mount_proto_msgTypes[5]
+	mi := &file_mount_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +826,7 @@ func (x *CommitOutcome) String() string {
 func (*CommitOutcome) ProtoMessage() {}
 
 func (x *CommitOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[5]
+	mi := &file_mount_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +839,7 @@ func (x *CommitOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOutcome.ProtoReflect.Descriptor instead.
 func (*CommitOutcome) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{5}
+	return file_mount_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitOutcome) GetRequestKey() string {
@@ -846,7 +909,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_mount_proto_msgTypes[6]
+	mi := &file_mount_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +921,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[6]
+	mi := &file_mount_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +934,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{6}
+	return file_mount_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OpenRequest) GetRequest() *CommitRequest {
@@ -931,7 +994,7 @@ type CommitState struct {
 
 func (x *CommitState) Reset() {
 	*x = CommitState{}
-	mi := &file_mount_proto_msgTypes[7]
+	mi := &file_mount_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1006,7 @@ func (x *CommitState) String() string {
 func (*CommitState) ProtoMessage() {}
 
 func (x *CommitState) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[7]
+	mi := &file_mount_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1019,7 @@ func (x *CommitState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitState.ProtoReflect.Descriptor instead.
 func (*CommitState) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{7}
+	return file_mount_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitState) GetLastGeneration() uint64 {
@@ -1041,7 +1104,7 @@ type RebasedBase struct {
 
 func (x *RebasedBase) Reset() {
 	*x = RebasedBase{}
-	mi := &file_mount_proto_msgTypes[8]
+	mi := &file_mount_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1116,7 @@ func (x *RebasedBase) String() string {
 func (*RebasedBase) ProtoMessage() {}
 
 func (x *RebasedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[8]
+	mi := &file_mount_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1129,7 @@ func (x *RebasedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebasedBase.ProtoReflect.Descriptor instead.
 func (*RebasedBase) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{8}
+	return file_mount_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RebasedBase) GetGeneration() uint64 {
@@ -1194,7 +1257,7 @@ const file_mount_proto_rawDesc = "" +
 	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
-	"isTimeOnly\"\x92\x04\n" +
+	"isTimeOnly\"\xc3\x04\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1207,10 +1270,15 @@ const file_mount_proto_rawDesc = "" +
 	"baseDamage\x12\x1d\n" +
 	"\n" +
 	"torn_paths\x18\b \x03(\fR\ttornPaths\x12T\n" +
-	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x1a>\n" +
+	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x12/\n" +
+	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"F\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"?\n" +
+	"\n" +
+	"FileLayout\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\fR\x05paths\x12\x1b\n" +
+	"\tis_sparse\x18\x02 \x01(\bR\bisSparse\"F\n" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
@@ -1266,64 +1334,66 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
 	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
 	(*PendingCommit)(nil),         // 2: snapws.v1.PendingCommit
 	(*CheckpointDescription)(nil), // 3: snapws.v1.CheckpointDescription
-	(*DirectoryLocation)(nil),     // 4: snapws.v1.DirectoryLocation
-	(*CommitOutcome)(nil),         // 5: snapws.v1.CommitOutcome
-	(*OpenRequest)(nil),           // 6: snapws.v1.OpenRequest
-	(*CommitState)(nil),           // 7: snapws.v1.CommitState
-	(*RebasedBase)(nil),           // 8: snapws.v1.RebasedBase
-	nil,                           // 9: snapws.v1.LocalMount.LabelsEntry
-	nil,                           // 10: snapws.v1.LocalMount.ExemptFilesEntry
-	nil,                           // 11: snapws.v1.CheckpointDescription.ExemptFilesEntry
-	(*WorkspaceInfo)(nil),         // 12: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),                 // 13: snapws.v1.Owner
-	(*MountRequest)(nil),          // 14: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 15: snapws.v1.Entry
-	(ChangeRole)(0),               // 16: snapws.v1.ChangeRole
-	(*Command)(nil),               // 17: snapws.v1.Command
-	(*CommitResponse)(nil),        // 18: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 19: snapws.v1.PathRules
-	(*Error)(nil),                 // 20: snapws.v1.Error
-	(*CommitRequest)(nil),         // 21: snapws.v1.CommitRequest
+	(*FileLayout)(nil),            // 4: snapws.v1.FileLayout
+	(*DirectoryLocation)(nil),     // 5: snapws.v1.DirectoryLocation
+	(*CommitOutcome)(nil),         // 6: snapws.v1.CommitOutcome
+	(*OpenRequest)(nil),           // 7: snapws.v1.OpenRequest
+	(*CommitState)(nil),           // 8: snapws.v1.CommitState
+	(*RebasedBase)(nil),           // 9: snapws.v1.RebasedBase
+	nil,                           // 10: snapws.v1.LocalMount.LabelsEntry
+	nil,                           // 11: snapws.v1.LocalMount.ExemptFilesEntry
+	nil,                           // 12: snapws.v1.CheckpointDescription.ExemptFilesEntry
+	(*WorkspaceInfo)(nil),         // 13: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 14: snapws.v1.Owner
+	(*MountRequest)(nil),          // 15: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 16: snapws.v1.Entry
+	(ChangeRole)(0),               // 17: snapws.v1.ChangeRole
+	(*Command)(nil),               // 18: snapws.v1.Command
+	(*CommitResponse)(nil),        // 19: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 20: snapws.v1.PathRules
+	(*Error)(nil),                 // 21: snapws.v1.Error
+	(*CommitRequest)(nil),         // 22: snapws.v1.CommitRequest
 }
 var file_mount_proto_depIdxs = []int32{
-	12, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	13, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	13, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
-	9,  // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	10, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
-	14, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	15, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	16, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	17, // 8: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	13, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	14, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	14, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	10, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
+	11, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
+	15, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	16, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	17, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	18, // 8: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
 	1,  // 9: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	18, // 10: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	15, // 11: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	19, // 12: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
-	7,  // 13: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	19, // 10: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	16, // 11: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	20, // 12: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	8,  // 13: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
 	1,  // 14: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
-	4,  // 15: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	11, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
-	18, // 17: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	20, // 18: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	21, // 19: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
-	21, // 20: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	20, // 21: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	2,  // 22: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	5,  // 23: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	6,  // 24: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	5,  // 25: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	8,  // 26: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 15: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
+	12, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
+	4,  // 17: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
+	19, // 18: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	21, // 19: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	22, // 20: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	22, // 21: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	21, // 22: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	2,  // 23: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	6,  // 24: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	7,  // 25: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	6,  // 26: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	9,  // 27: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1340,7 +1410,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

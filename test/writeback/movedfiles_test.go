@@ -63,3 +63,22 @@ func TestLinkedAndUpstreamDeletedFilesDoNotCountAgainstTheSizeLimit(t *testing.T
 		require.ErrorIs(t, os.WriteFile(path+"/beyond", make([]byte, 900<<10), 0o644), syscall.ENOSPC, "the copied file still counts")
 	}
 }
+
+func TestHolesAndHardLinksSurviveARebaseAndAResume(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, Backend: testcluster.Overlay})
+	w, options := newWorkspace(t, cluster, "head -c 3M /dev/urandom >base"), client.MountOptions{SizeLimit: 4 << 20}
+	r := w.mountWith(0, options).execute(`mkdir d; head -c 2M /dev/urandom >new; ln new d/a; ln new d/b; for i in 1 2 3; do ln base base$i; done
+		for i in $(seq 60); do echo $i | dd of=sparse bs=200K seek=$i conv=notrunc status=none; done; truncate -s 16M sparse; ln sparse d/sparse
+		head -c 8K /dev/zero >zeros`)
+	const listing = "sha256sum base* new sparse zeros d/*; stat -c %h new; test $(stat -c %b zeros) -ge 16"
+	expected := runShell(t, r.Path, listing)
+	w.change("echo 1 >other")
+	r.rebase(client.RebaseOptions{})
+	r.rebase(client.RebaseOptions{})
+	options.Checkpoint = r.checkpoint()
+	for _, r := range []*run{r, w.mountWith(0, options)} {
+		require.Equal(t, expected, runShell(t, r.Path, listing))
+		require.ErrorIs(t, os.WriteFile(r.Path+"/beyond", make([]byte, 3<<20), 0o644), syscall.ENOSPC)
+	}
+}

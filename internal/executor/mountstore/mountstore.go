@@ -240,7 +240,7 @@ func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) er
 				metadata.Content = nil
 			}
 			err = errors.Join(err, setMessage(batch, makeKey(mountID, tagSavedPath, path), metadata))
-			if saved.GetDiverged() {
+			if saved.GetDiverged() || len(saved.GetContent()) > 0 {
 				err = errors.Join(err, batch.Set(makeKey(mountID, tagContent, path), saved.GetContent(), nil))
 			}
 		}
@@ -251,7 +251,7 @@ func (s *Store) Apply(mountID id.Mount, update Update, durability Durability) er
 	})
 }
 
-// GetContent returns the content that was stored when path last diverged, or nil.
+// GetContent returns the content that was last stored with path, or nil.
 func (s *Store) GetContent(mountID id.Mount, path string) ([]byte, error) {
 	return s.get(makeKey(mountID, tagContent, path))
 }

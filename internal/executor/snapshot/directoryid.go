@@ -55,6 +55,21 @@ func (s *Scanner) getIdentity(root int, path string) (Identity, error) {
 	return GetIdentity(descriptor, "")
 }
 
+// ListScannedDirectories returns the directories that may have another ID than the base's: all of a copy, and those of an overlay's upper directory.
+func (c *Capture) ListScannedDirectories() (paths []string) {
+	var addChildren func(parent *node, prefix string)
+	addChildren = func(parent *node, prefix string) {
+		for index := range parent.children {
+			if child := &parent.children[index]; child.kind == manifest.Directory {
+				paths = append(paths, prefix+child.name)
+				addChildren(child, prefix+child.name+"/")
+			}
+		}
+	}
+	addChildren(c.root, "")
+	return paths
+}
+
 // findView remembers its results, because a commit asks for every ancestor of a changed path.
 func (c *Capture) findView(r *resolver, path string) directoryView {
 	if known, found := c.views.Load(path); found {

@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 // Segments are the files from which the kernel reads chunks.
@@ -70,6 +71,8 @@ type Spec struct {
 
 	// Changes are applied on top of Base before the mount is published.
 	Changes []manifest.Entry
+	// Layouts keeps the files of Changes as small as they were in another mount. Only a backend with size limits uses it.
+	Layouts []*pb.FileLayout
 	// ReadChunk supplies the content of the files in Changes.
 	ReadChunk ChunkReader
 	// Replaces is the mount that now occupies Target, or nil. Mount then fails as

@@ -30,6 +30,9 @@ type writer struct {
 	needsChown bool
 	// onStaged, if set, is called with each finished file and directory of an Update, all of whose content comes from spec.ReadChunk.
 	onStaged func(descriptor int)
+	// layouts has the files of spec.Layouts by their paths below root.
+	layouts map[string]*laidOutFile
+	root    int
 
 	mutex    sync.Mutex
 	segments map[string]*os.File
@@ -40,7 +43,7 @@ type writer struct {
 
 // WriteChanges applies spec.Changes to root, an unpublished directory with the content of spec.Base.
 func WriteChanges(ctx context.Context, root int, spec Spec) error {
-	w := writer{spec: spec, from: spec.Base.Tree(), needsChown: true}
+	w := writer{spec: spec, from: spec.Base.Tree(), needsChown: true, layouts: indexLayouts(spec.Layouts), root: root}
 	return w.writeRoot(ctx, root)
 }
 
@@ -127,7 +130,7 @@ func (w *writer) writeEntry(parent int, name string, entry manifest.Entry) error
 		}
 		return w.writeDirectory(parent, name, entry)
 	case manifest.File:
-		return w.writeFile(parent, name, entry)
+		return w.writeOrLinkFile(parent, name, entry)
 	case manifest.Symlink:
 		if err := unix.Symlinkat(entry.Target, parent, name); err != nil {
 			return err
@@ -187,12 +190,17 @@ func (w *writer) writeFile(parent int, name string, entry manifest.Entry) error 
 		return err
 	}
 	defer unix.Close(file)
-	isChanged := w.isChanged(entry)
+	isChanged, isSparse := w.isChanged(entry), w.isSparse(entry)
+	if isSparse {
+		if err := unix.Ftruncate(file, entry.Size); err != nil {
+			return err
+		}
+	}
 	for index, ref := range entry.AllChunks() {
 		if w.ctx.Err() != nil {
 			return context.Cause(w.ctx)
 		}
-		if !w.copyFromSegment(file, index, ref) {
+		if isSparse || !w.copyFromSegment(file, index, ref) {
 			if err := w.copyFromReader(file, entry, index, isChanged); err != nil {
 				return err
 			}
@@ -262,12 +270,10 @@ func (w *writer) copyFromReader(file int, entry manifest.Entry, index int, isCha
 	} else {
 		data, err = w.spec.Base.ReadChunk(w.ctx, entry.GetChunk(index), buffer[:])
 	}
-	for offset, length := int64(index)*chunk.MaxSize, 0; err == nil && len(data) > 0; offset += int64(length) {
-		if length, err = unix.Pwrite(file, data, offset); err == nil {
-			data = data[length:]
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return writeAt(file, data, int64(index)*chunk.MaxSize, w.isSparse(entry))
 }
 
 func (w *writer) setOwner(descriptor int, name string) error {

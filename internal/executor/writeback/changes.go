@@ -123,7 +123,7 @@ func listContentChanges(from, to manifest.Tree) (changes changeList) {
 
 // readSaved returns the content of an entry of savedTree.
 func (l *CommitState) readSaved(ctx context.Context, entry manifest.Entry) ([]byte, error) {
-	if l.saved[entry.Path].diverged {
+	if l.saved[entry.Path].diverged || l.findRebasedEntry(entry).Exists() { // See addCollectedAncestors for the latter.
 		content, err := l.store.GetContent(l.mountID, entry.Path)
 		if err != nil || slices.Equal(chunk.Split(content), entry.Chunks) {
 			return content, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,8 +21,9 @@ import (
 // A checkpoint copies uncommitted changes to any number of mounts, and a merge would apply a copy on top of its committed original.
 //
 // So before the first checkpoint that has a change of a file or link, the path's saved state durably gets a change set ID, which every
-// copy shares. A rebase keeps the ID, and the commit that saves the path reports it to storage and clears it. Storage refuses a
-// verbatim copy as it does any stale change. Every merge first asks storage whether the change set has been committed at its paths.
+// copy shares. A rebase keeps the ID, also while the run has put the change aside as git stash does, and the commit that saves the path's content
+// reports it to storage and clears it. Storage refuses a verbatim copy as it does any stale change.
+// Every merge first asks storage whether the change set has been committed at its paths.
 //
 // An ID derives from the mount's public ID and a sequence number, whose largest value storage records. So an executor that restarts
 // from an older disk learns which change sets it has forgotten, though not their paths, and counts every change as a member of each.
@@ -126,12 +128,21 @@ func (l *CommitState) addChangeSet(ctx context.Context, savedPaths map[string]*p
 	return l.storeChangeSets(state, savedPaths, changeSetIDs)
 }
 
-// KeepChangeSets takes over, from the commit state that a rebase replaces, the change sets of the changes that plan keeps.
+// hasEndedChange reports whether the mount had a change of path, and the rebase dropped it or found it in the head.
+func (p *RebasePlan) hasEndedChange(path string, head manifest.Tree) bool {
+	if _, wasChanged := p.ownChanges.find(path); !wasChanged {
+		return false
+	}
+	index, isKept := slices.BinarySearchFunc(p.Changes, path, func(entry manifest.Entry, path string) int { return strings.Compare(entry.Path, path) })
+	return !isKept || p.Changes[index].HasSameContent(head.Get(path))
+}
+
+// KeepChangeSets takes over the change sets of the commit state that a rebase replaces, except those of the changes that plan ends.
 func (l *CommitState) KeepChangeSets(previous *CommitState, plan *RebasePlan) error {
 	changeSetIDs := map[string]string{}
-	for _, entry := range plan.Changes {
-		if changeSetID := previous.saved[entry.Path].changeSetID; changeSetID != "" && !entry.HasSameContent(l.savedTree.Get(entry.Path)) {
-			changeSetIDs[entry.Path] = changeSetID
+	for path, saved := range previous.saved {
+		if saved.changeSetID != "" && !plan.hasEndedChange(path, l.savedTree) {
+			changeSetIDs[path] = saved.changeSetID
 		}
 	}
 	state := proto.CloneOf(l.state)

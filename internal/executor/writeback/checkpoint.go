@@ -137,13 +137,18 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	if err := l.markRetainedPaths(ctx, capture, changes, savedPaths); err != nil {
 		return nil, err
 	}
+	if err := l.addCollectedAncestors(ctx, changes, savedPaths); err != nil {
+		return nil, err
+	}
 	description := &pb.CheckpointDescription{Rules: l.record.GetWorkspace().GetRules(), State: l.state, Directories: l.locateDirectories(capture, savedPaths)}
 	for _, path := range sortKeys(savedPaths) {
 		description.SavedPaths = append(description.SavedPaths, savedPaths[path])
 	}
+	var entries []manifest.Entry
 	for _, entry := range manifest.Diff(l.base.Tree(), capture.Tree) {
-		description.Changes = append(description.Changes, entry.ToProto())
+		entries, description.Changes = append(entries, entry), append(description.Changes, entry.ToProto())
 	}
+	description.Layouts = capture.ListFileLayouts(entries)
 	for _, path := range capture.TornPaths {
 		description.TornPaths = append(description.TornPaths, []byte(path))
 	}
@@ -159,6 +164,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 func (l *CommitState) locateDirectories(capture *snapshot.Capture, savedPaths map[string]*pb.SavedPath) (locations []*pb.DirectoryLocation) {
 	changes, includeAll := listContentChanges(l.savedTree, capture.Tree), func(change) bool { return true }
 	paths := slices.Concat(listChangedDirectories(l.savedTree, changes, includeAll), listChangedDirectories(capture.Tree, changes, includeAll))
+	paths = append(paths, capture.ListScannedDirectories()...) // One may be a replacement that has equal content so far.
 	for path, saved := range savedPaths {
 		if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_DIRECTORY {
 			paths = append(paths, path)

@@ -289,7 +289,7 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 		}
 	}
 	for path, message := range messages {
-		if !p.To.Get(path).HasSameContent(head.Get(path)) {
+		if !p.hasEndedChange(path, head) {
 			message.ChangeSetId = []byte(l.saved[path].changeSetID)
 		}
 	}

@@ -32,6 +32,9 @@ func (l *CommitState) PlanRebaseTimes(ctx context.Context, plan *RebasePlan, cap
 		if len(localTimes) == 0 {
 			return nil
 		}
+		for _, saved := range localTimes {
+			saved.ChangeSetId = []byte(next.saved[string(saved.GetEntry().GetPath())].changeSetID)
+		}
 		return next.update(mountstore.Update{State: next.state, SavedPaths: localTimes}, mountstore.Synced)
 	}, err
 }
