@@ -5,13 +5,12 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ## Open
 
-### 1. [A moved file is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
+### 1. [A file that an editor replaced and the run then moved is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
 
-- **Trigger:** With one concurrent commit, and `build/` and `dist/` regenerable: `mv r build/r`, commit, `mv build/r dist/r`; or `sed -i.orig 1d r; mv r build/r`. Or `mv r old/r`, `config --exclude old/`, and a rebase past a build output.
-  Or, without any rule, a move into a `CACHEDIR.TAG` directory and a rewrite of most of the file (P1, X37).
-- **Cause:** A commit sees two trees, and infers a move from bytes, times and inodes.
-- **Suggested fix:** Omit an output's deletion whenever an addition is omitted, and look for moves under the rules of both generations in a rebase.
-- **Test:** `TestSecondMoveBetweenRegenerableDirectoriesLosesAFile` in `test/knownbugs`, as an expected failure.
+- **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps under half of the old content. On the overlay backend also a file that is rewritten in place and then moved onto a saved output of another name (P1, X37).
+- **Cause:** The result has the same inodes, bytes and times as a build that deletes its input, whose output must be omitted.
+- **Why no fix:** It needs a record of each rename, which neither backend has. Every other kind of move is now found by its inode.
+- **Test:** `TestReplacedAndMovedFileIsLost` in `test/knownbugs`, as an expected failure.
 
 ### 2. [Unsaved writes are lost, and the mount can only be discarded](bugs/full-disk-loses-writes-of-a-volume.md)
 
@@ -20,29 +19,14 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Allocate every block that ext4 may choose, or use project quotas. The bug's file says why neither was done.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
-### 3. [A step that was replayed is saved twice](bugs/replayed-step-is-saved-twice.md)
+### 5. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
-- **Trigger:** A second execution of `echo charge >> ledger; snapws commit . --path ledger --request-id step-1` is replayed. Its next commit, with `--request-id step-2`, exits 0, and `ledger` has both lines (C13).
-  By the code, so does the printed repeat of a run's commit after exit 76, if the executor never stored it.
-- **Cause:** A new key is the documented way to save the replayed changes anyway, and the next step's key looks the same.
-- **Suggested fix:** Require a flag for that, in place of a new key.
-- **Test:** `TestNextKeyedStepSavesAReplayedStepAgain` in `test/knownbugs`, as an expected failure.
-
-### 4. [A commit is saved without its preconditions and request ID](bugs/plain-commit-after-an-unstored-request.md)
-
-- **Trigger:** Pause the executor, let `commit --require-unchanged input` exit 76, and kill and restart the executor. A plain `commit` exits 0 although `input` changed (C3, X8).
-- **Cause:** The executor has no record of the first request, so the second is a new one.
-- **Suggested fix:** Let the client record the request before it sends it, or let a mount carry its preconditions.
-- **Test:** `TestPlainCommitAfterAnUnstoredRequestDropsItsPrecondition` in `test/knownbugs`, as an expected failure.
-
-### 5. [Some bugs of the last release last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
-
-- **Trigger:** Keep one storage node at 1e12859. Two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
-  A rebase unpins its mount's commits, a raised retention misses a generation, `base_expired` uses up a request ID, and `declare-lost` refuses no earlier mount.
-  At any version, the release's `config` replaces all kinds of rule, and clients that do not acknowledge a result lose it with its reply.
+- **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
+  Under any leader, a rebase unpins its mount's commits, a replaced directory does not refuse later commits below it, and `declare-lost` refuses no earlier mount.
+  At any version, that release's `config` replaces all kinds of rule, and its clients lose a result with its reply.
   Until version 2, `config` with a rule flag is refused, and `unmount --discard`, `rebase` and `checkpoint` of a mount with a pending commit exit 76 on a healthy cluster.
 - **Cause:** Version 1 must apply the log exactly as the release does, or a mixed cluster would diverge.
-- **Suggested fix:** None in the state machine. The leader could refuse the affected commits until version 2 is active.
+- **Why no fix:** A leader of this build refuses the wrong commits. A follower must apply what an earlier leader appends, and version 1 has no record for the rest.
 - **Test:** `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs`, as an expected failure.
 
 ### 6. [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
@@ -68,10 +52,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 9. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
-- **Trigger:** The last release made the fork from a workspace of small files, and the fork's generation 1 was collected.
-- **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin, so nothing links the two (Q5).
-- **Suggested fix:** Compare chunk hashes with each fork of version 1 whose origin is unknown.
-- **Test:** None. It needs the release's binary; `test/upgrade` could host one.
+- **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
+- **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin. Only an equal file links the two (Q5).
+- **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
+- **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
 
 ### 10. [A purge overlooks files that an unmount kept](bugs/unmount-keeps-foreign-files.md)
 
@@ -96,16 +80,16 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 13. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
-- **Trigger:** Both have one user, and the first opens the new path before it is hidden. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
+- **Trigger:** Both have one user, and the first opens the new path before it is hidden, or a second executor of the machine makes it. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
 - **Cause:** A helper inside the run covers each later path, and the run can be faster or stop it (Z3).
 - **Suggested fix:** Create all mounts and sockets below one directory that is hidden from the start.
-- **Test:** None. The symptom is a race.
+- **Test:** `TestRunReadsALaterCopyOfASecondExecutor` in `test/knownbugs`, as an expected failure.
 
 ### 14. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
 
 - **Trigger:** During `run --at PATH`, remove `PATH` on the host and create it again, replace a link in it, or mount over a parent. The command reads and writes the host's directory, and the run exits 1 (A15).
 - **Cause:** The snapshot is bound over the host's directory entry, and the kernel detaches it when that is removed.
-- **Suggested fix:** Always put the mount point on a private tmpfs.
+- **Why no fix:** Only a private tmpfs over every ancestor makes the path independent of the host, and files that the command creates in those, such as `/tmp`, would vanish with it.
 - **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
 
 ### 15. [After a reboot, an overlay mount is an empty directory](bugs/unrecovered-mount-is-empty.md)
@@ -120,7 +104,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Trigger:** The executor is not root and the process is another user's, or a reader is in a bind mount that was detached.
 - **Cause:** Neither user is visible to the executor in `/proc` (M22).
 - **Suggested fix:** None is known without privilege. Compare the devices of all processes' descriptors for the second case.
-- **Test:** None. Both cases are known only from the code.
+- **Test:** `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs`, as an expected failure.
 
 ### 17. [`cleanup` unmounts the mount of a live run](bugs/cleanup-unmounts-a-run-without-a-ttl.md)
 
@@ -136,27 +120,12 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Record both with the result, and compare them.
 - **Test:** `TestCreateFromAnotherDirectoryIsReplayed` in `test/knownbugs`, as an expected failure.
 
-### 19. [`verify` passes over damage in a deleted workspace](bugs/verify-skips-deleted-workspaces.md)
-
-- **Trigger:** `undelete` can still recover the workspace, and only the scrubber reads its packs.
-- **Cause:** `verify` lists only live workspaces (N14).
-- **Suggested fix:** Also check the workspaces that can be recovered.
-- **Test:** `TestVerifySkipsADeletedWorkspace` in `test/knownbugs`, as an expected failure.
-
 ### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.
 - **Suggested fix:** None is known short of copying every file, which the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
-
-### 21. [A replayed commit makes later, new work fail as `already_exists`](bugs/replay-refuses-new-work.md)
-
-- **Trigger:** The command of `run --retries 1` commits a step with a key, and the run conflicts once. The rerun's step is replayed, and the run exits 1 and keeps its mount.
-  A resumed mount that repeats its last key is refused likewise, and after a replay of over 2,048 paths, so is any `commit --path` without a new key (X1, C11).
-- **Cause:** The mount records the replayed paths, to keep them from being saved twice. A large record covers every path.
-- **Suggested fix:** Omit those paths from a run's commit, and store large records in pages.
-- **Test:** `TestRerunThatReplaysAKeyedCommitFails` in `test/knownbugs`, as an expected failure.
 
 ### 22. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
@@ -187,13 +156,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Pin only the segments that the tree uses.
 - **Test:** `TestRebasedMountPinsDeadSegments` in `test/knownbugs`, as an expected failure.
 
-### 26. [`gc` exits 75 for minutes](bugs/collection-fills-full-disks.md)
-
-- **Trigger:** All storage disks are full, and the machines are heavily loaded. If a majority has used up its reserve too, nothing answers.
-- **Cause:** Concurrent passes use up what re-encoding frees, and a failed re-encoding leaves its shards for ten minutes (R11).
-- **Suggested fix:** Run one pass at a time while a member is full, and delete a failed round's shards.
-- **Test:** None. It showed in about one run of six, and only under load.
-
 ### 27. [A command outlasts `--timeout` or SIGTERM](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** `ls`, or a command with `2>&1`, writes to a stalled pipe. A paused executor adds 5 s to `mount` and 10 s to `run`. Silent storage ends a commit after 26 s, not 20. A stalled import keeps a stopped executor's process.
@@ -204,23 +166,16 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 ### 28. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
-- **Cause:** The run's process counts as a user of the mount that its snapshot covers.
-- **Suggested fix:** Compare a process's files by device, not by path.
+- **Cause:** The mount's directory is the run's mount point, and `run` holds it open.
+- **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 29. [A removed storage node's name cannot be used again](bugs/removed-name-stays-revoked.md)
+### 31. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
 
-- **Trigger:** A replacement gets the name of a removed node, as the last release allowed.
-- **Cause:** `cluster remove` revokes the name, so that the removed node loses its access.
-- **Suggested fix:** Revoke the node ID or the certificate, not the name.
-- **Test:** None. The documents and their tests state this behavior.
-
-### 30. [One damaged record stops `backup list` and `backup create`](bugs/backup-record-bit-flip.md)
-
-- **Trigger:** A bit of `format_version` flips in a record that an earlier release wrote.
-- **Cause:** Such a record has no checksum, so it passes for one of a newer format.
-- **Suggested fix:** Treat a record of an unknown version without a checksum as damaged.
-- **Test:** None. Nobody has written one.
+- **Trigger:** The leader dies while a rerun holds a reservation and another run waits for it (X20).
+- **Cause:** Reservations are only in the leader's memory. The new leader grants the first request that arrives, which may be the waiter's.
+- **Suggested fix:** Let a new leader accept only renewals of granted reservations for its first 2 s.
+- **Test:** `TestNewLeaderGrantsAHeldReservation` in `test/knownbugs`, as an expected failure.
 
 ## Leads
 

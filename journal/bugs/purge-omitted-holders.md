@@ -5,6 +5,7 @@
   A purge of a workspace of version 1 looks up at most 1,024 paths in each other one that has lost its generation 1, and also lists an import of the same files.
 - **Not covered.** A fork of version 1 that has lost its generation 1, shares no pack with its source, and has none of those 1,024 files unchanged. If the source's purged
   generations were collected before the purge, no fix is possible: the state then has neither a link nor a hash to compare, and equals that of two unrelated imports.
+  `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` shows the first, as an expected failure.
 - **Rejected.** Comparing chunk hashes alone would list every old workspace that has the same license file, and read all their rows.
 
 | symptom | cause | fix | test |

@@ -18,4 +18,4 @@ A read-only bind mount now keeps a mount busy even without a process inside.
 
 **Not covered.** Without root, other users' processes. A reader in a bind mount that was detached while the overlay itself is in place.
 
-**Tests.** `internal/executor/snapshot/backends/users_test.go`.
+**Tests.** `internal/executor/snapshot/backends/users_test.go`. `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs` shows the open case, as an expected failure.

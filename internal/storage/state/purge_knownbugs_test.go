@@ -1,0 +1,32 @@
+package state_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/storage/gc"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/test/expectedfailure"
+)
+
+func TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Create("w")
+	c.Fork("w", c.Commit("w", statetest.NewDelta("secret="+secret)), "holder")
+	c.Commit("holder", statetest.NewDelta("renamed="+secret, "-secret"))
+	c.Advance(2 * time.Hour)
+	_, err := gc.New(1, c, c, c).Collect(t.Context(), "")
+	require.NoError(t, err)
+	c.RaiseFormatVersion()
+	expectedfailure.Run(t, "purge-omitted-holders", `^the purge omits the fork`, func() error {
+		if !slices.Contains(finishPurge(t, c, "w", c.Commit("w", statetest.NewDelta("-secret"))).Forks, "holder") {
+			return errors.New("the purge omits the fork that has the content")
+		}
+		return nil
+	})
+}
