@@ -21,8 +21,8 @@ func (v *View) CheckRestoredRetention(retention time.Duration) (err error) {
 		workspace := decodeRecord[pb.WorkspaceRecord](value)
 		isAffected := workspace.Status == statusDeleted && isFreedEarly(workspace.DeletedClock)
 		for _, value := range v.scan(makeKey(tableGeneration, workspace.Id), nil) {
-			record := decodeRecord[pb.GenerationRecord](value)
-			if isAffected = isAffected || isFreedEarly(v.getLatestSupersededClock(workspace, record)) && !v.isRoot(workspace, record); isAffected {
+			record := decodeRecord[pb.GenerationRecord](value) // Its pins do not count, because a restore ends every mount.
+			if isAffected = isAffected || isFreedEarly(v.getLatestSupersededClock(workspace, record)) && len(record.Info.Tags) == 0; isAffected {
 				break
 			}
 		}
