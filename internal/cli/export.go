@@ -67,7 +67,7 @@ func writeOutputFile(ctx context.Context, path string, write func(io.Writer) err
 			return apierror.New(apierror.Unavailable, "write %q: %w", path, context.Cause(ctx))
 		}
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o666))
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
 	if err != nil {
 		return apierror.New(apierror.InvalidArgument, "create %q: %w", path, err)
 	}

@@ -64,9 +64,9 @@ func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*p
 			return nil, apierror.New(apierror.InvalidArgument, "request ID %q was used for the mount at %q, and this request has another directory or other options",
 				request.GetRequestKey(), record.GetDirectory())
 		}
-		if status.recoveryErr != nil {
+		if s.renewMount(m); status.recoveryErr != nil || record.GetCallId() != "" || m.expiry.isUnmounting.Load() {
 			var err error
-			if status, err = s.recoverKeyedMount(ctx, m); status == nil {
+			if status, err = s.claimKeyedMount(ctx, m); status == nil {
 				return nil, err
 			}
 		}
@@ -77,8 +77,9 @@ func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*p
 	return nil, nil
 }
 
-// recoverKeyedMount returns the status of m once its directory shows the snapshot, or nil and no error if the mount has ended.
-func (s *service) recoverKeyedMount(ctx context.Context, m *mount) (*mountStatus, error) {
+// claimKeyedMount returns the status of m once its directory shows the snapshot, and a late CancelMount of the first call cannot remove it.
+// It returns nil and no error if the mount has ended.
+func (s *service) claimKeyedMount(ctx context.Context, m *mount) (*mountStatus, error) {
 	if err := m.acquire(ctx); err != nil {
 		return nil, writeback.MarkUnapplied(err)
 	}
@@ -87,6 +88,13 @@ func (s *service) recoverKeyedMount(ctx context.Context, m *mount) (*mountStatus
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	}
+	for _, i := range m.listInstances() {
+		record := proto.CloneOf(i.record)
+		record.CallId = ""
+		if err := s.replaceRecord(i, record); err != nil {
+			return nil, err
+		}
 	}
 	return m.getStatus(), nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"net/http"
@@ -18,6 +19,11 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
+// getCallID returns the ID that postJSON gives a call.
+func getCallID(method, body string) string {
+	return fmt.Sprint(method, crc32.ChecksumIEEE([]byte(body)))
+}
+
 func postJSON(t *testing.T, executor *testcluster.Node, method, contentType, body string) string {
 	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", executor.Socket)
@@ -25,6 +31,7 @@ func postJSON(t *testing.T, executor *testcluster.Node, method, contentType, bod
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://executor/snapws.v1.ExecutorService/"+method, strings.NewReader(body))
 	require.NoError(t, err)
 	request.Header.Set("Content-Type", contentType)
+	request.Header.Set("Snapws-Request-Id", getCallID(method, body))
 	response, err := transport.RoundTrip(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
