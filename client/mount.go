@@ -238,6 +238,8 @@ type CommitOptions struct {
 	RequireHead bool
 	// AllowOpenFiles saves a file that is open for writing, which otherwise gives ErrBusy.
 	AllowOpenFiles bool
+	// AcceptTornFiles confirms every file of the mount that a power loss may have left incomplete, which otherwise gives ErrBaseDamaged.
+	AcceptTornFiles bool
 	// ToFork saves the mount's content as a new workspace of this name, and cannot conflict.
 	ToFork string
 	// RequestID makes a repeat of the call return the first result. Log shows it.
@@ -289,7 +291,7 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		RequireUnchanged: encodePaths(options.RequireUnchanged), RequireHead: options.RequireHead,
 		AllowOpenFiles: options.AllowOpenFiles, ToFork: options.ToFork, RequestKey: options.RequestID, Provisional: options.provisional,
 		ReplayedChanges: replayedChanges, RefusesReplayedChanges: options.RequestID != "" && options.ReplayedChanges != ReplayedSave,
-		AcknowledgementId: rand.Text(), Paths: encodePaths(options.Paths),
+		AcknowledgementId: rand.Text(), Paths: encodePaths(options.Paths), AcceptTornFiles: options.AcceptTornFiles,
 	}
 	if options.Reservation != nil {
 		request.ReservationId = options.Reservation.id

@@ -80,6 +80,7 @@ snapws commit /tmp/notes --to-fork notes-rescued`,
 	addCommitFlags(command, &options)
 	command.Flags().StringArrayVar(&options.Paths, "path", nil, "save only the changes at or below `PATH`, which is relative to the mount's root (repeatable)")
 	command.Flags().BoolVar(&options.AllowOpenFiles, "allow-open-files", false, "save files that are open for writing, which otherwise give busy")
+	command.Flags().BoolVar(&options.AcceptTornFiles, "accept-torn-files", false, "save files that a power loss may have left incomplete as they are")
 	addNameFlag(command.Flags(), &options.ToFork, "to-fork", "save the mount's content as the new workspace `NEW`; this cannot conflict")
 	return command
 }

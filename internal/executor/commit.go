@@ -89,7 +89,8 @@ func (s *service) executeCommit(ctx context.Context, m *mount, request *pb.Commi
 	if request.GetAuthor() == "" {
 		request.Author = s.getAuthor(ctx)
 	}
-	capture := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}, request.GetPaths()...)
+	options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles(), ConfirmTornFiles: request.GetAcceptTornFiles()}
+	capture := s.newCaptureFunc(m, options, request.GetPaths()...)
 	if request.GetToFork() != "" {
 		return m.commitState.CommitToFork(ctx, request, flushIfPossible(capture))
 	}

@@ -196,7 +196,8 @@ func (r *liveRebase) applyPlan(ctx context.Context, plan *writeback.LivePlan, ca
 
 // capture includes the excluded paths, which a rebase carries over too.
 func (r *liveRebase) capture(ctx context.Context, isSinglePass bool) (*snapshot.Capture, error) {
-	return r.mount.snapshot.Capture(ctx, r.mount.commitState.AddCaptureOptions(snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: isSinglePass}))
+	options := snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: isSinglePass, RefuseTornFiles: true}
+	return r.mount.snapshot.Capture(ctx, r.mount.commitState.AddCaptureOptions(options))
 }
 
 func (r *liveRebase) update(ctx context.Context, plan *writeback.LivePlan, update snapshot.Update) error {

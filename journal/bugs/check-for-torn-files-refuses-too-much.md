@@ -10,11 +10,16 @@ After a real reboot, such a file kept a mount past its TTL, with its other chang
 **Fix.** A copy compares the inode number of its file system's directory in sysfs, which lives as long as the superblock.
 A checkpoint stores suspect files and lists them. A mount that resumes it records their inodes and ctimes, and refuses to save them until they are touched or rewritten.
 
-**Rejected.** A record of a clean shutdown misses a killed executor, and would vouch for a disk that was restored from an earlier state.
+A clean reboot, after which a synced file that looked torn was refused too, is now told from a power loss (`snapshot/restart.go`):
 
-**Cost.** A few system calls for each new copy, and one more capture to resume a checkpoint that has such files; not measured.
+- A volume's superblock has ext4's recovery flag unless it was unmounted. The executor stores that verdict on the image before it mounts it.
+- On a shared file system, a stopping executor stamps each root's ctime, calls `syncfs`, and stores the stamp. Older files are on disk. A killed executor stores none, which only refuses more,
+  and a restored disk has an older root, which voids the stamp. An overlay without a size limit now compares the superblock too.
 
-**Not covered.** A copy on another file system than ext4, XFS or Btrfs, or without sysfs, still goes by the mount ID. After a clean reboot, a synced file that looks torn still needs `touch -a`,
-also for `commit --to-fork` and `rebase --theirs`.
+**Cost.** A few system calls for each new copy or unlimited overlay, one small file for each at a stop, and one more capture to resume a checkpoint that has such files; not measured.
+
+**Not covered.** On a shared file system, the files that changed after the executor's last orderly stop still count as exposed at a reboot. So they do in a new mount namespace, on another file system than ext4, XFS or Btrfs.
+Another program's failed write within 10 s before a new mount there still counts against it. Only `syncfs` consumes that error, and one for each mount waits for all programs' dirty data,
+which took 0.1 to 15 s on a loaded machine.
 
 **Tests.** `test/fault/tornfiles_test.go`.

@@ -1065,9 +1065,11 @@ type CommitRequest struct {
 	// Random. A caller that sets it calls AcknowledgeCommit. Without it, an answer counts as received once it is sent.
 	AcknowledgementId string `protobuf:"bytes,21,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
 	// If set, only the changes at or below these paths are saved, with the directories and atomic groups that they need.
-	Paths         [][]byte `protobuf:"bytes,30,rep,name=paths,proto3" json:"paths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Paths [][]byte `protobuf:"bytes,30,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Confirms every file of the mount that a power loss may have left incomplete, also for later calls.
+	AcceptTornFiles bool `protobuf:"varint,40,opt,name=accept_torn_files,json=acceptTornFiles,proto3" json:"accept_torn_files,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1203,6 +1205,13 @@ func (x *CommitRequest) GetPaths() [][]byte {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetAcceptTornFiles() bool {
+	if x != nil {
+		return x.AcceptTornFiles
+	}
+	return false
 }
 
 type CommitResponse struct {
@@ -3519,7 +3528,7 @@ const file_executor_proto_rawDesc = "" +
 	"generation\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x120\n" +
 	"\askipped\x18\x03 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xce\x04\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xfa\x04\n" +
 	"\rCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +
@@ -3537,7 +3546,8 @@ const file_executor_proto_rawDesc = "" +
 	"\x18refuses_replayed_changes\x18\f \x01(\bR\x16refusesReplayedChanges\x12E\n" +
 	"\x10replayed_changes\x18\r \x01(\x0e2\x1a.snapws.v1.ReplayedChangesR\x0freplayedChanges\x12-\n" +
 	"\x12acknowledgement_id\x18\x15 \x01(\tR\x11acknowledgementId\x12\x14\n" +
-	"\x05paths\x18\x1e \x03(\fR\x05paths\"\x85\x03\n" +
+	"\x05paths\x18\x1e \x03(\fR\x05paths\x12*\n" +
+	"\x11accept_torn_files\x18( \x01(\bR\x0facceptTornFiles\"\x85\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +

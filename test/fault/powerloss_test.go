@@ -346,7 +346,7 @@ func TestEditThatAPowerLossToreIsNotCommitted(t *testing.T) {
 		require.Contains(f.t, []string{"old\n", "old\nmore\n"}, f.runScript(head, "cat kept/file"))
 		f.executor.Kill()
 		f.executor.Restart()
-		f.runScript(path, "touch -a edited kept/file temporary")
+		f.runScript(path, "touch -a edited kept/file temporary other")
 		_, err := f.commit(path)
 		require.NoError(f.t, err)
 	})

@@ -155,7 +155,8 @@ func TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss(t *testing.T) {
 	requireFilled(t, mount.Path+"/large", byteCount)
 	require.Zero(t, fillFile(t, mount.Path+"/more"))
 	require.NoError(t, os.Remove(mount.Path+"/empty1"), "the overlay is writable")
-	requireCommit(t, executor, mount)
+	_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true}) // The empty files may be torn.
+	require.NoError(t, err)
 	saved := cluster.Mount(executor, "ws", client.MountOptions{})
 	requireFilled(t, saved.Path+"/large", byteCount)
 	require.FileExists(t, fmt.Sprint(saved.Path, "/empty", fileCount-1))

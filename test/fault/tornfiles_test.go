@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -73,6 +74,87 @@ func TestCheckpointOfAnExpiredMountKeepsTornFilesMarked(t *testing.T) {
 			_, err = f.commit(path)
 			require.NoError(t, err)
 			require.Equal(t, "work\n", f.runScript(f.mountHead(), "cat added moved/file"))
+		})
+	}
+}
+
+// A power loss leaves an unsynced new file empty, and a longer one cut at a block boundary. The script syncs exactly those states.
+func TestFilesWithUnfinishedWritebackNeedAConfirmation(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, "seq 9999 >overwritten")
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, ": >empty; seq 9999 | head -c 8188 >>edited; echo x | dd of=overwritten conv=notrunc status=none; echo whole >synced; sync -f .")
+		f.cutPower()
+		f.reboot()
+		for range 2 { // A later clean reboot vouches for nothing.
+			_, err = f.commit(path)
+			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+			require.ErrorContains(f.t, err, `"edited" may be incomplete, and so may 2 other file(s), such as ["empty" "overwritten"]`)
+			f.executor.Stop()
+			f.reboot()
+		}
+		_, err = f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: []string{"synced"}})
+		require.NoError(f.t, err)
+		_, err = f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: []string{"empty"}, AcceptTornFiles: true})
+		require.NoError(f.t, err)
+		f.executor.Kill()
+		f.executor.Restart()
+		_, err = f.commit(path)
+		require.NoError(f.t, err, "the confirmation covers the whole mount")
+		f.runScript(path, "diff -r . "+f.mountHead())
+
+		f.runScript(path, ": >later; sync -f .")
+		f.cutPower()
+		f.reboot()
+		_, err = f.commit(path)
+		require.ErrorContains(f.t, err, `"later" may be incomplete`)
+	})
+}
+
+func TestCleanRebootLeavesEveryFileCommittable(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, ": >edited; : >empty; truncate --size=1000001 sparse; seq 9999 | head -c 8192 >aligned")
+		for range 2 {
+			f.executor.Stop()
+			f.executor.KillDeviceServer()
+			f.reboot()
+		}
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, "diff -r . "+f.mountHead())
+	})
+}
+
+func TestUnmountedOverlayOfAKilledExecutorIsNoPowerLoss(t *testing.T) {
+	for _, variant := range []string{testcluster.Overlay, unlimitedOverlay} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			path := f.mountOnDisk("run")
+			f.runScript(path, ": >edited")
+			f.executor.Kill()
+			require.NoError(t, testcluster.DetachMounts(path))
+			f.executor.Restart()
+			_, err := f.commit(path)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestLiveRebaseRefusesATornFile(t *testing.T) {
+	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			path, options := f.disk.mountPoint+"/run", client.MountOptions{Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path}
+			_, err := f.executor.Client.Mount(t.Context(), "ws", path, options)
+			require.NoError(t, err)
+			f.runScript(path, ": >edited; sync -f .")
+			f.cutPower()
+			f.reboot()
+			_, err = f.executor.Client.Rebase(t.Context(), path, client.RebaseOptions{Live: true})
+			require.ErrorContains(t, err, `"edited" may be incomplete`)
 		})
 	}
 }

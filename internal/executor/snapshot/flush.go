@@ -136,10 +136,12 @@ func (g *FlushGroup) listFlushers() []*Flusher {
 	return slices.Collect(maps.Keys(g.flushers))
 }
 
-// Close records the writeback errors so far, and closes each Flusher.
+// Close syncs the shared file systems, records the result for each mount, and closes each Flusher.
 func (g *FlushGroup) Close() {
-	g.syncSharedFileSystems()
 	for _, f := range g.listFlushers() {
+		if !f.config.OwnsFileSystem {
+			f.stampShutdown()
+		}
 		f.Close()
 	}
 }

@@ -44,9 +44,9 @@ type ScannerConfig struct {
 	ProbeDirectory string
 	// StateDirectory is the private directory of a copy.
 	StateDirectory string
-	// RestartNanos is the GetFileClock of the last recovery before which unsynced writes may have been lost, or 0.
-	RestartNanos int64
-	// TornFilesDirectory is the private directory in which MarkTornFiles stores its marks. It is empty for an import.
+	// LossIntervals has the ctimes of the files whose unsynced writes may have been lost.
+	LossIntervals []LossInterval
+	// TornFilesDirectory is the private directory in which the marks and the confirmation of torn files are stored. It is empty for an import.
 	TornFilesDirectory string
 	// Owner is that of a copy. The Scanner reads no foreign entry that Owner may not.
 	Owner Credentials
@@ -82,7 +82,9 @@ type Scanner struct {
 	mutex sync.Mutex
 	// tornMarks maps the inode of each file of MarkTornFiles to its ctime then. It is nil until loadTornMarks has read it.
 	tornMarks map[uint64]int64
-	cache     map[fileVersion]cachedFile
+	// confirmedNanos is the end of the last of the LossIntervals that the caller has confirmed.
+	confirmedNanos int64
+	cache          map[fileVersion]cachedFile
 	// previousTree is the tree of the last capture, or the base's. previousRoot has its nodes, if IsUpper is set.
 	previousTree manifest.Tree
 	previousRoot *node

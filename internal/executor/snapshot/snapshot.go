@@ -150,6 +150,10 @@ type CaptureOptions struct {
 	AllowOpenFiles bool
 	// AllowTornFiles lists the files that a power loss may have left incomplete in Capture.TornPaths, instead of failing with base_damaged.
 	AllowTornFiles bool
+	// ConfirmTornFiles makes this capture and all later ones take those files as they are.
+	ConfirmTornFiles bool
+	// RefuseTornFiles makes a SinglePass capture check for them too.
+	RefuseTornFiles bool
 	// SinglePass gives up atomicity, so that a running writer does not make the
 	// capture busy. The result is fit for display, not for a commit.
 	SinglePass bool

@@ -18,64 +18,110 @@ import (
 )
 
 // A power loss can keep a file's new name or size without its data. Nothing tells afterwards whether the run had synced
-// the file, and one that it had must stay committable. So a capture refuses the files that look as such a loss leaves them.
+// the file, and one that it had must stay committable. So a file of a LossInterval is refused, unless the disk shows that its writeback finished.
 
-// tornMarksName is the file in ScannerConfig.TornFilesDirectory that holds Scanner.tornMarks.
-const tornMarksName = "torn-files.json"
+const (
+	// tornMarksName and tornConfirmationName are the files in ScannerConfig.TornFilesDirectory that hold Scanner.tornMarks and Scanner.confirmedNanos.
+	tornMarksName, tornConfirmationName = "torn-files.json", "torn-confirmation.json"
+	maxReportedTornPaths                = 10
+)
 
 // findTornFiles returns the selected files of tree that differ from options.Saved and may be incomplete.
-// Without options.AllowTornFiles, it returns base_damaged for the first.
+// Without options.AllowTornFiles, it returns base_damaged if there are any.
 func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureOptions) (paths []string, _ error) {
-	if options.Saved == nil || options.SinglePass {
+	if options.Saved == nil || options.SinglePass && !options.RefuseTornFiles {
 		return nil, nil
 	}
-	if err := s.loadTornMarks(); err != nil || s.RestartNanos == 0 && len(s.tornMarks) == 0 {
+	if err := s.loadTornState(); err != nil || len(s.tornMarks) == 0 && s.findLastLossNanos() <= s.confirmedNanos {
 		return nil, err
+	} else if options.ConfirmTornFiles {
+		return nil, s.confirmTornFiles()
 	}
 	for before, after := range manifest.Diff(*options.Saved, tree) {
 		isSaved := before.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks)
 		if after.Kind != manifest.File || isSaved || options.Selection != nil && !options.Selection.Contains(after.Path) {
 			continue
 		}
-		if !s.isTorn(root.findDescendant(after.Path), before, after) {
-			continue
+		if s.isTorn(root.findDescendant(after.Path), before, after) {
+			paths = append(paths, after.Path)
 		}
-		if !options.AllowTornFiles {
-			return nil, apierror.New(apierror.BaseDamaged, "%q may be incomplete: the machine stopped after the run changed it, "+
-				"and it is cut short or has unwritten parts; nothing was saved: restore the file, or run `touch -a` on it to save it as it is", after.Path)
-		}
-		paths = append(paths, after.Path)
 	}
-	return paths, nil
+	if len(paths) == 0 || options.AllowTornFiles {
+		return paths, nil
+	}
+	others := ""
+	if len(paths) > 1 {
+		others = fmt.Sprintf(", and so may %d other file(s), such as %q", len(paths)-1, paths[1:min(len(paths), maxReportedTornPaths)])
+	}
+	return nil, apierror.New(apierror.BaseDamaged, "%q may be incomplete%s: the machine stopped before the run's changes were known to be on disk; "+
+		"nothing was saved: write such a file again, run `touch -a` on it to save it as it is, or save all with `snapws commit --accept-torn-files`", paths[0], others)
 }
 
-// isTorn reports whether file, whose node is n, has not changed since it was marked, or has not changed since the restart and seems to lack data.
+func (s *Scanner) findLastLossNanos() (endNanos int64) {
+	for _, interval := range s.LossIntervals {
+		endNanos = max(endNanos, interval.EndNanos)
+	}
+	return endNanos
+}
+
+// isTorn reports whether file, whose node is n, has not changed since it was marked, or last changed in a LossInterval and may lack data.
 func (s *Scanner) isTorn(n *node, saved, file manifest.Entry) bool {
-	if !n.hasLocalData() || n.version.changedNanos == 0 {
+	changedNanos := n.version.changedNanos
+	if !n.hasLocalData() || changedNanos == 0 {
 		return false
 	}
-	if n.version.changedNanos <= s.tornMarks[n.version.inode] {
+	if changedNanos <= s.tornMarks[n.version.inode] {
 		return true
 	}
-	// Writeback ends at a page boundary.
-	return n.version.changedNanos < s.RestartNanos && (file.Size < saved.Size && file.Size%blockSize == 0 || s.lacksData(saved, file))
+	return slices.ContainsFunc(s.LossIntervals, func(interval LossInterval) bool {
+		return interval.EndNanos > s.confirmedNanos && interval.StartNanos <= changedNanos && changedNanos < interval.EndNanos
+	}) && !s.hasFinishedWriteback(saved, file)
 }
 
-// loadTornMarks needs the mutex.
-func (s *Scanner) loadTornMarks() error {
+// hasFinishedWriteback reports whether the size of file shows that all of its data was written. Writeback stops at a block boundary or at
+// the end of a file, so only a size within a block is such an end. An unchanged size shows nothing, because blocks are overwritten in any order.
+func (s *Scanner) hasFinishedWriteback(saved, file manifest.Entry) bool {
+	return file.Size%blockSize != 0 && (file.Size != saved.Size || file.Size < blockSize) && !s.lacksData(saved, file)
+}
+
+// loadTornState needs the mutex.
+func (s *Scanner) loadTornState() error {
 	if s.tornMarks != nil || s.TornFilesDirectory == "" {
 		return nil
 	}
-	marks, path := map[uint64]int64{}, filepath.Join(s.TornFilesDirectory, tornMarksName)
-	data, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(data, &marks)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("load %q: %w", path, err)
+	marks := map[uint64]int64{}
+	for name, value := range map[string]any{tornMarksName: &marks, tornConfirmationName: &s.confirmedNanos} {
+		path := filepath.Join(s.TornFilesDirectory, name)
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(data, value)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("load %q: %w", path, err)
+		}
 	}
 	s.tornMarks = marks
 	return nil
+}
+
+// confirmTornFiles needs the mutex. It ends the marks and the LossIntervals so far, also for later processes.
+func (s *Scanner) confirmTornFiles() error {
+	endNanos := s.findLastLossNanos()
+	if err := durable.WriteFile(filepath.Join(s.TornFilesDirectory, tornConfirmationName), fmt.Append(nil, endNanos), 0o600); err != nil {
+		return err
+	}
+	s.confirmedNanos = endNanos
+	return s.storeTornMarks(map[uint64]int64{})
+}
+
+// storeTornMarks needs the mutex.
+func (s *Scanner) storeTornMarks(marks map[uint64]int64) error {
+	data, err := json.Marshal(marks)
+	if err != nil {
+		return err
+	}
+	s.tornMarks = marks
+	return durable.WriteFile(filepath.Join(s.TornFilesDirectory, tornMarksName), data, 0o600)
 }
 
 // MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until their ctime advances.
@@ -89,14 +135,9 @@ func (c *Capture) MarkTornFiles(paths [][]byte) error {
 		}
 		marks[n.version.inode] = n.version.changedNanos
 	}
-	data, err := json.Marshal(marks)
-	if err != nil {
-		return err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tornMarks = marks
-	return durable.WriteFile(filepath.Join(s.TornFilesDirectory, tornMarksName), data, 0o600)
+	return s.storeTornMarks(marks)
 }
 
 // lacksData reports whether a file has a range that was never written, or has grown by zeros. Formats that pad with zeros fill their last sector.

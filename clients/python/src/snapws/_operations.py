@@ -331,6 +331,7 @@ def commit(
     require_unchanged: Iterable[StrPath] = (),
     require_head: bool = False,
     allow_open_files: bool = False,
+    accept_torn_files: bool = False,
     to_fork: str = "",
     request_id: str = "",
     reservation: Reservation | None = None,
@@ -342,6 +343,7 @@ def commit(
 
     After OutcomeUnknownError, repeat the call with the same arguments.
     paths limits the commit to the changes at or below them, with the directories and atomic groups that they need.
+    accept_torn_files confirms every file of the mount that a power loss may have left incomplete.
     reservation is the one that the commit uses. provisional keeps a refusal from becoming
     the result of request_id, for a caller that will run again. replayed_changes says what to do with the changes
     that a replayed commit of the mount left unsaved: "refuse" raises AlreadyExistsError, and "skip" lists them
@@ -359,6 +361,7 @@ def commit(
         "requireUnchanged": _encode_paths(require_unchanged),
         "requireHead": require_head,
         "allowOpenFiles": allow_open_files,
+        "acceptTornFiles": accept_torn_files,
         "toFork": to_fork,
         "reservationId": reservation.reservation_id if reservation else "",
         "provisional": provisional,

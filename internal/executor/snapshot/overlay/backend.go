@@ -54,8 +54,7 @@ type record struct {
 	// Replaces has ended if this mount is not pending.
 	Replaces        id.Mount `json:"replaces,omitzero"`
 	IsTargetCreated bool     `json:"target_created,omitempty"`
-	// RestartNanos is ScannerConfig.RestartNanos.
-	RestartNanos int64 `json:"restart_nanos,omitempty"`
+	snapshot.RestartRecord
 }
 
 // Options selects variants of the backend.
@@ -85,7 +84,8 @@ func (b *background) closeOverlay(descriptor int) {
 
 // Backend implements snapshot.Backend.
 type Backend struct {
-	state *statedir.Directory
+	state  *statedir.Directory
+	bootID string
 	// mountsPath is the parent of the private directories.
 	mountsPath string
 	// safeMounts is mountsPath on a nodev mount, so that a capture cannot be made to open a device.
@@ -111,11 +111,15 @@ type kernelMount struct {
 
 // Open opens the backend and completes or undoes what a crash interrupted. directory has no symbolic links.
 func Open(directory string, options Options) (*Backend, error) {
+	bootID, err := snapshot.GetBootID()
+	if err != nil {
+		return nil, err
+	}
 	state, err := statedir.Open(directory)
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{state: state, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
+	b := &Backend{state: state, bootID: bootID, mountsPath: filepath.Dir(state.GetPath(id.Mount{})), safeMounts: -1, closing: make(chan struct{})}
 	b.background.closes.SetLimit(256)
 	b.background.syncs.SetLimit(128) // An unmount takes two slots, and one thread.
 	b.background.merges.SetLimit(2)

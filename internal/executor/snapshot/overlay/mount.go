@@ -131,7 +131,7 @@ func (m *mount) adopt(root int) (err error) {
 
 // replace ends replaced on disk, and then swaps the two mounts.
 func (m *mount) replace(replaced *mount, overlay, directory int) error {
-	m.record = record{Replaces: replaced.id, IsTargetCreated: replaced.record.IsTargetCreated}
+	m.record = record{Replaces: replaced.id, IsTargetCreated: replaced.record.IsTargetCreated, RestartRecord: m.record.RestartRecord}
 	err := writeRecord(directory, m.record)
 	if err == nil {
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))
@@ -165,9 +165,6 @@ func (m *mount) swap(overlay, directory int) error {
 func (m *mount) resume(spec snapshot.Spec) (err error) {
 	if m.record, err = m.backend.readRecord(m.id); err != nil {
 		return err
-	}
-	if _, isMounted := m.backend.inherited[m.id]; !isMounted {
-		m.record.RestartNanos = snapshot.GetFileClock() // attach stores it.
 	}
 	if m.volume, err = m.backend.reopenVolume(m.id); err != nil {
 		return err

@@ -102,10 +102,25 @@ func (m *mount) openUpper(spec snapshot.Spec, isNew bool) (err error) {
 		}
 	}
 	m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
-		Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: directory, Flusher: m.flusher, RestartNanos: m.record.RestartNanos,
+		Root: m.upper, Base: spec.Base, IsUpper: true, ProbeDirectory: directory, Flusher: m.flusher, LossIntervals: m.findLossIntervals(isNew),
 		TornFilesDirectory: directory,
 	})
 	return err
+}
+
+// findLossIntervals returns ScannerConfig.LossIntervals. It updates m.record, which attach stores.
+func (m *mount) findLossIntervals(isNew bool) []snapshot.LossInterval {
+	if m.volume != nil {
+		return append(m.record.ListLossIntervals(), snapshot.LossInterval{EndNanos: m.volume.ReplayNanos})
+	}
+	if _, isMounted := m.backend.inherited[m.id]; !isMounted && !m.isReadOnly {
+		attachment := snapshot.GetAttachment(m.backend.bootID, m.upper)
+		if !isNew && attachment != m.record.Attachment {
+			m.record.AddRestart(m.upper, m.backend.state.GetPath(m.id))
+		}
+		m.record.Attachment = attachment
+	}
+	return m.record.ListLossIntervals()
 }
 
 // createOverlay calls create with the parent of the upper and work directories. Without a volume, that is privateDirectory.

@@ -44,9 +44,7 @@ type record struct {
 	Replaces id.Mount   `json:"replaces,omitzero"`
 	// UnsyncedBoot is the kernel's boot ID until the copied files are on disk.
 	UnsyncedBoot string `json:"unsynced_boot,omitempty"`
-	// Attachment is the last result of getAttachment. RestartNanos is ScannerConfig.RestartNanos.
-	Attachment   string `json:"attachment,omitempty"`
-	RestartNanos int64  `json:"restart_nanos,omitempty"`
+	snapshot.RestartRecord
 }
 
 type ownership struct {
@@ -70,7 +68,7 @@ type Backend struct {
 
 // Open opens the backend and completes or undoes what a crash interrupted.
 func Open(directory string) (*Backend, error) {
-	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	bootID, err := snapshot.GetBootID()
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +76,7 @@ func Open(directory string) (*Backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{state: state, bootID: string(bootID), closing: make(chan struct{})}
+	b := &Backend{state: state, bootID: bootID, closing: make(chan struct{})}
 	for _, mountID := range state.InheritedIDs {
 		if err := b.finishInterruptedPublish(mountID); err != nil {
 			slog.Warn("cannot examine a mount", "mount", mountID, "error", err)
@@ -149,7 +147,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 		return nil, err
 	}
 	m := &mount{backend: b, id: spec.ID, target: target, root: -1, record: record{Version: recordVersion, Target: []byte(spec.Target), UnsyncedBoot: b.bootID}}
-	m.record.Attachment = m.getAttachment()
+	m.record.Attachment = snapshot.GetAttachment(b.bootID, target.Parent)
 	if err := m.create(ctx, spec); err != nil {
 		return nil, errors.Join(err, m.remove())
 	}

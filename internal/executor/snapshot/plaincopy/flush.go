@@ -111,25 +111,17 @@ func (m *mount) openFlusher(isNew bool) (err error) {
 	return err
 }
 
-// getAttachment identifies the boot, and the superblock or else the mount of the copy's file system. While it stays the same, so does the page cache.
-func (m *mount) getAttachment() string {
-	if superblockID := findSuperblockID(m.target.Parent); superblockID != "" {
-		return m.backend.bootID + superblockID
-	}
-	var stat unix.Statx_t
-	_ = unix.Statx(m.target.Parent, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID|unix.STATX_MNT_ID_UNIQUE, &stat) // The boot ID then decides alone.
-	return m.backend.bootID + strconv.FormatUint(stat.Mnt_id, 10)
-}
-
-// recordRestart precedes the Scanner of a recovered mount.
+// recordRestart follows the check of a recovered mount's identity.
 func (m *mount) recordRestart() {
-	if attachment := m.getAttachment(); attachment != m.record.Attachment {
-		if m.record.Attachment != "" { // The last release stored none.
-			m.record.RestartNanos = snapshot.GetFileClock()
-		}
-		m.record.Attachment = attachment
-		if err := m.backend.writeRecord(m.id, m.record); err != nil {
-			slog.Warn("cannot record the restart of a mount; the next start does", "mount", m.id, "error", err)
-		}
+	attachment := snapshot.GetAttachment(m.backend.bootID, m.target.Parent)
+	if attachment == m.record.Attachment {
+		return
+	}
+	if m.record.Attachment != "" { // The first release stored none.
+		m.record.AddRestart(m.root, m.backend.state.GetPath(m.id))
+	}
+	m.record.Attachment, m.scanner.LossIntervals = attachment, m.record.ListLossIntervals()
+	if err := m.backend.writeRecord(m.id, m.record); err != nil {
+		slog.Warn("cannot record the restart of a mount; the next start does", "mount", m.id, "error", err)
 	}
 }

@@ -163,7 +163,7 @@ func (m *mount) openRoot(name string, spec snapshot.Spec) (err error) {
 		m.rootID = snapshot.FileID{Device: stat.Dev, Inode: stat.Ino}
 		m.scanner, err = snapshot.NewScanner(snapshot.ScannerConfig{
 			Root: m.root, Base: spec.Base, Owner: spec.GetOwner(), Flusher: m.flusher, StateDirectory: m.backend.state.GetPath(m.id),
-			RestartNanos: m.record.RestartNanos, TornFilesDirectory: m.backend.state.GetPath(m.id),
+			LossIntervals: m.record.ListLossIntervals(), TornFilesDirectory: m.backend.state.GetPath(m.id),
 		})
 	}
 	return err
@@ -181,7 +181,6 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 		return errors.New("the machine stopped before the snapshot was on disk, so lost data cannot be told from changes: " +
 			"copy what you need out of the directory, then discard the mount")
 	}
-	m.recordRestart()
 	m.loadBaseDirectories()
 	err := m.openRoot(m.target.Name, spec)
 	if identity, _ := snapshot.GetIdentity(m.root, ""); errors.Is(err, unix.ENOENT) || err == nil && identity != m.record.Identity {
@@ -189,6 +188,7 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 	} else if err != nil {
 		return err
 	}
+	m.recordRestart()
 	m.checkFlushStamp()
 	if err := errors.Join(m.scanner.RestoreModes(), m.checkUnsyncedCopy(ctx)); err != nil {
 		return err

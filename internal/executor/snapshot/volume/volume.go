@@ -3,6 +3,7 @@
 package volume
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,6 +25,8 @@ const (
 
 	// deviceAttribute names the loop device that an image was last attached to.
 	deviceAttribute = "trusted.snapws.device"
+	// replayAttribute holds Volume.ReplayNanos.
+	replayAttribute = "trusted.snapws.replay"
 	// runsName is the parent of a mount's directory.
 	runsName = "runs"
 	// reservedInodeCount inodes are released after a reboot, because overlayfs needs some to mount.
@@ -38,6 +41,9 @@ const (
 	// The superblock's s_state, and its flag EXT4_ERROR_FS.
 	superblockStateOffset = 1024 + 0x3a
 	errorState            = 2
+	// The superblock's s_feature_incompat, and its flag EXT4_FEATURE_INCOMPAT_RECOVER, which is set from a mount until a clean unmount.
+	superblockFeaturesOffset = 1024 + 0x60
+	recoveryFeature          = 4
 
 	detachTimeout = 5 * time.Second
 	// largeImageBytes is the size of data from which destroy frees an image's blocks itself.
@@ -59,6 +65,8 @@ type Volume struct {
 	mount      int
 	// WasMounted says that Reopen found the file system in use.
 	WasMounted bool
+	// ReplayNanos is the snapshot.GetFileClock of the last mount that followed an unclean shutdown, or 0.
+	ReplayNanos int64
 	// hadErrors says that the superblock had the error flag when the volume was attached.
 	hadErrors bool
 	// runs is open on runsName.
@@ -118,6 +126,11 @@ func (v *Volume) attach() error {
 	}
 	defer device.Close()
 	v.devicePath = device.Name()
+	if !v.IsDeleted() { // A new image has no name.
+		if err := v.recordReplay(device); err != nil {
+			return err
+		}
+	}
 	if v.mount, err = v.CreateMount(); err != nil {
 		return err
 	}
@@ -140,6 +153,26 @@ func (v *Volume) attach() error {
 	status, err := v.getStatus()
 	v.blockCount = int64(status.Blocks)
 	return err
+}
+
+// recordReplay sets ReplayNanos. It precedes the mount, after which a clean unmount would erase the superblock's flag.
+func (v *Volume) recordReplay(device *os.File) error {
+	descriptor := int(v.image.Fd())
+	var features [1]byte
+	var value [8]byte
+	if _, err := device.ReadAt(features[:], superblockFeaturesOffset); err != nil {
+		return err
+	}
+	if !v.WasMounted && features[0]&recoveryFeature != 0 {
+		binary.BigEndian.PutUint64(value[:], uint64(snapshot.GetFileClock()))
+		if err := errors.Join(unix.Fsetxattr(descriptor, replayAttribute, value[:], 0), v.image.Sync()); err != nil {
+			return os.NewSyscallError("set attribute "+replayAttribute, err)
+		}
+	} else if _, err := unix.Fgetxattr(descriptor, replayAttribute, value[:]); err != nil && !errors.Is(err, unix.ENODATA) {
+		return os.NewSyscallError("read attribute "+replayAttribute, err)
+	}
+	v.ReplayNanos = int64(binary.BigEndian.Uint64(value[:]))
+	return nil
 }
 
 func (v *Volume) openDevice() (*os.File, error) {

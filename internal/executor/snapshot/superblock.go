@@ -1,4 +1,4 @@
-package plaincopy
+package snapshot
 
 import (
 	"fmt"
@@ -12,7 +12,7 @@ import (
 // findSuperblockID identifies the superblock of directory within one boot, in every mount namespace. It returns "" if sysfs has no entry for it.
 // The kernel creates that entry with the superblock and deletes it with it, and sysfs does not reuse inode numbers.
 func findSuperblockID(directory int) string {
-	descriptor, err := openDirectory(directory, ".") // An ioctl fails on an O_PATH descriptor.
+	descriptor, err := unix.Openat(directory, ".", unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // An ioctl fails on an O_PATH descriptor.
 	if err != nil {
 		return ""
 	}
