@@ -9,8 +9,12 @@
 **Fix.** A starting executor exchanges each such mount point for a dangling symbolic link, and recovery or a discard puts it back. A removed directory would return with the run's `mkdir -p`,
 and a dead FUSE mount would fail every program that lists the machine's mounts.
 
-**Cost.** Two renames for each mount after a reboot; not measured.
+For the time before the executor starts, the covered directory has the mode 01000 while it is covered, so every access of a user other than root fails. An unmount restores the mode,
+and a mount that finds this mode without a record resets it to 0700.
 
-**Not covered.** The time before the executor starts, and a target that is itself a mount point or on a full disk.
+**Cost.** Two renames for each mount after a reboot, and one `chmod` for each mount; not measured. A shell that was in the directory before the mount gets `EACCES` until it enters it again.
 
-**Test.** `TestUnrecoveredMountFailsEveryAccess`.
+**Not covered.** Root, until the executor has started, or if the target is itself a mount point or on a full disk. No mode binds root. The immutable flag would stop its writes but not its listing,
+and `rm -rf` could then not delete the directory. The kernel mounts a directory only on a directory, so the placeholder cannot lie beneath the mount.
+
+**Tests.** `TestUnrecoveredMountFailsEveryAccess`, `TestMountPointDeniesAccessBeforeTheExecutorStarts`. `TestMountIsEmptyBeforeTheExecutorStarts` shows root's case as an expected failure.

@@ -57,6 +57,7 @@ func (t *Target) Claim(caller Credentials) (directory int, isCreated bool, err e
 		if isCreated = err == nil; !isCreated && !errors.Is(err, unix.EEXIST) {
 			return err
 		}
+		t.RestoreMode(CoveredDirectory{Mode: 0o700}) // A mount whose record was lost may have left CoveredMode.
 		if directory, err = openAt(t.Parent, t.Name, directoryFlags, 0); err != nil {
 			return err
 		}
@@ -69,6 +70,29 @@ func (t *Target) Claim(caller Credentials) (directory int, isCreated bool, err e
 		return -1, false, NewPathError("mount at", t.Path, err)
 	}
 	return directory, isCreated, nil
+}
+
+// CoveredMode is the mode of an overlay's mount point, so that the empty directory denies access when the overlay is gone, as after a reboot.
+// The sticky bit tells it from a mode that a user chose.
+const CoveredMode = unix.S_ISVTX
+
+// CoveredDirectory is a mount point before it got CoveredMode. An Inode of 0 matches any directory.
+type CoveredDirectory struct {
+	Inode uint64 `json:"inode"`
+	Mode  uint32 `json:"mode"`
+}
+
+// RestoreMode gives the target covered.Mode, if it is that directory, has CoveredMode, and the calling thread may change its mode.
+func (t *Target) RestoreMode(covered CoveredDirectory) {
+	handle, err := openAt(t.Parent, t.Name, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(handle)
+	var stat unix.Stat_t
+	if unix.Fstat(handle, &stat) == nil && stat.Mode&^unix.S_IFMT == CoveredMode && (covered.Inode == 0 || covered.Inode == stat.Ino) {
+		_ = unix.Chmod(GetDescriptorPath(handle), covered.Mode) // The next access reports the mode.
+	}
 }
 
 func checkCoverable(directory int, caller Credentials) error {

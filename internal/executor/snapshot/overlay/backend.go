@@ -54,6 +54,8 @@ type record struct {
 	// Replaces has ended if this mount is not pending.
 	Replaces        id.Mount `json:"replaces,omitzero"`
 	IsTargetCreated bool     `json:"target_created,omitempty"`
+	// Covered is the mount point, unless IsTargetCreated.
+	Covered snapshot.CoveredDirectory `json:"covered,omitzero"`
 	snapshot.RestartRecord
 }
 
@@ -318,9 +320,8 @@ func (b *Backend) Discard(mountID id.Mount, path string) error {
 		if err := unblockMountPoint(target); err != nil {
 			return err
 		}
-		if stored, _ := b.readRecord(mountID); stored.IsTargetCreated {
-			target.RemoveDirectory()
-		}
+		stored, _ := b.readRecord(mountID)
+		stored.releaseMountPoint(target)
 	}
 	return b.state.Remove(mountID)
 }

@@ -92,19 +92,25 @@ func (m *mount) closeOverlay(overlay int, err error) error {
 
 // attach claims the target, stores the record and publishes the overlay.
 func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, syncsRecord bool) error {
+	m.record.restoreMountPointMode(m.target)
 	mountPoint, isCreated, err := m.target.Claim(caller)
 	if err != nil {
 		return err
 	}
 	defer unix.Close(mountPoint)
-	m.record.IsTargetCreated = m.record.IsTargetCreated || isCreated
+	var stat unix.Stat_t
+	if m.record.IsTargetCreated = m.record.IsTargetCreated || isCreated; !m.record.IsTargetCreated && unix.Fstat(mountPoint, &stat) == nil {
+		m.record.Covered = snapshot.CoveredDirectory{Inode: stat.Ino, Mode: stat.Mode &^ unix.S_IFMT}
+	}
 	if err = writeRecord(directory, m.record); err == nil && syncsRecord {
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))
 	}
 	if err == nil {
 		err = m.moveOnto(overlay, mountPoint, 0)
 	}
-	if err != nil && isCreated {
+	if err == nil {
+		_ = unix.Fchmod(mountPoint, snapshot.CoveredMode) // It fails on a read-only file system, where the directory takes no writes.
+	} else if isCreated {
 		m.target.RemoveDirectory()
 	}
 	return err
@@ -131,7 +137,7 @@ func (m *mount) adopt(root int) (err error) {
 
 // replace ends replaced on disk, and then swaps the two mounts.
 func (m *mount) replace(replaced *mount, overlay, directory int) error {
-	m.record = record{Replaces: replaced.id, IsTargetCreated: replaced.record.IsTargetCreated, RestartRecord: m.record.RestartRecord}
+	m.record = record{Replaces: replaced.id, IsTargetCreated: replaced.record.IsTargetCreated, Covered: replaced.record.Covered, RestartRecord: m.record.RestartRecord}
 	err := writeRecord(directory, m.record)
 	if err == nil {
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))

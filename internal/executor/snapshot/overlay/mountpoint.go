@@ -17,6 +17,21 @@ func getHiddenName(target *snapshot.Target) string {
 	return ".snapws-hidden-" + chunk.ComputeHash([]byte(target.Name)).String()[:2*id.Size]
 }
 
+func (r record) restoreMountPointMode(target *snapshot.Target) {
+	if r.Covered.Inode != 0 {
+		target.RestoreMode(r.Covered)
+	}
+}
+
+// releaseMountPoint leaves the target as the mount found it.
+func (r record) releaseMountPoint(target *snapshot.Target) {
+	if r.IsTargetCreated {
+		target.RemoveDirectory()
+	} else {
+		r.restoreMountPointMode(target)
+	}
+}
+
 // BlockTarget implements snapshot.Backend.
 func (b *Backend) BlockTarget(mountID id.Mount, path string) {
 	if _, isMounted := b.inherited[mountID]; isMounted || !b.hasState(mountID) {

@@ -57,9 +57,7 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 	}
 	if publishSuccessor == nil {
 		detachDevice(m.target.GetCurrentPath(), m.device)
-		if m.record.IsTargetCreated {
-			m.target.RemoveDirectory()
-		}
+		m.record.releaseMountPoint(m.target)
 	}
 	if err := m.remove(); err != nil {
 		slog.Warn("cannot delete an ended mount's files", "mount", m.id, "error", err)

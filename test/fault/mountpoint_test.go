@@ -1,0 +1,65 @@
+package fault
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestMountPointDeniesAccessBeforeTheExecutorStarts(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can mount for another owner")
+	}
+	const userID = 54321
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	parent := f.NewDirectory()
+	f.runScript(parent, "chmod 755 .; mkdir -m 2750 rebased discarded abandoned; chown 54321 *")
+	names := []string{"created", "rebased", "discarded", "abandoned"}
+	options := client.MountOptions{Owner: &client.Owner{UID: userID, GID: userID}}
+	for _, name := range names {
+		_, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(parent, name), options)
+		require.NoError(t, err)
+	}
+	root, err := os.OpenRoot(parent)
+	require.NoError(t, err)
+	defer root.Close()
+	listAsOwner := func(name string) error {
+		return snapshot.RunAs(snapshot.Credentials{UID: userID, GID: userID}, func() error {
+			_, err := fs.ReadDir(root.FS(), name)
+			return err
+		})
+	}
+	for range 2 {
+		f.executor.Kill()
+		require.NoError(t, testcluster.DetachMounts(parent))
+		for _, name := range names {
+			require.ErrorIs(t, listAsOwner(name), fs.ErrPermission, name)
+		}
+		f.executor.Restart()
+		_, err = f.executor.Client.Rebase(t.Context(), parent+"/rebased", client.RebaseOptions{})
+		require.NoError(t, err)
+		for _, name := range names {
+			_, err := f.commit(filepath.Join(parent, name))
+			require.NoError(t, err)
+			require.NoError(t, listAsOwner(name))
+		}
+	}
+	for _, name := range names[:3] {
+		require.NoError(t, f.executor.Client.Unmount(t.Context(), filepath.Join(parent, name), client.UnmountOptions{Discard: name == "discarded"}))
+	}
+
+	// Another executor takes a mount point whose record it lacks.
+	f.executor.Kill()
+	require.NoError(t, testcluster.DetachMounts(parent))
+	_, err = f.Executors[1].Client.Mount(t.Context(), "ws", parent+"/abandoned", options)
+	require.NoError(t, err)
+	require.NoError(t, f.Executors[1].Client.Unmount(t.Context(), parent+"/abandoned", client.UnmountOptions{}))
+	require.Equal(t, "abandoned 700\ndiscarded 2750\nrebased 2750\n", f.runScript(parent, "stat --format='%n %a' *"))
+}
