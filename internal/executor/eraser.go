@@ -12,6 +12,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -45,6 +46,13 @@ type erasureTask struct {
 	erasures    []*cache.Erasure
 	// endedPaths are files of ended mounts that are still being deleted.
 	endedPaths []string
+	// keptDirectories are what the unmounts of the workspace's copies could not delete.
+	keptDirectories []snapshot.KeptDirectory
+}
+
+// A keptDirectoryLister is a backend whose unmount may keep files.
+type keptDirectoryLister interface {
+	ListKeptDirectories() ([]snapshot.KeptDirectory, error)
 }
 
 // A layerDropper is a backend that caches images of manifests.
@@ -90,8 +98,14 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		return err
 	}
 	endedPaths := statedir.ListEndedPaths(e.mountDirectory)
+	var kept []snapshot.KeptDirectory
+	if lister, ok := e.backend.(keptDirectoryLister); ok {
+		if kept, err = lister.ListKeptDirectories(); err != nil {
+			return err
+		}
+	}
 	if response.GetIsIncomplete() {
-		e.addTask(0, e.fetcher.NewFullErasure(), endedPaths)
+		e.addTask(0, e.fetcher.NewFullErasure(), endedPaths, kept)
 	}
 	for _, record := range response.GetPurges() {
 		var workspaceID, rootID id.Workspace
@@ -101,19 +115,29 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		if record.GetBeforeGeneration() > 1 {
 			erasures = e.fetcher.NewErasures(workspaceID, rootID, manifest.Generation(record.GetBeforeGeneration()))
 		}
-		e.addTask(record.GetFinishIndex(), erasures, endedPaths)
+		e.addTask(record.GetFinishIndex(), erasures, endedPaths, kept)
 	}
 	e.listedIndex = response.GetLastIndex()
 	return nil
 }
 
-func (e *eraser) addTask(finishIndex uint64, erasures []*cache.Erasure, endedPaths []string) {
+func (e *eraser) addTask(finishIndex uint64, erasures []*cache.Erasure, endedPaths []string, kept []snapshot.KeptDirectory) {
 	if dropper, ok := e.backend.(layerDropper); ok {
 		for _, erasure := range erasures {
 			dropper.DropLayers(erasure.WorkspaceID())
 		}
 	}
-	e.tasks = append(e.tasks, &erasureTask{finishIndex, erasures, slices.Clone(endedPaths)})
+	task := &erasureTask{finishIndex: finishIndex, erasures: erasures, endedPaths: slices.Clone(endedPaths)}
+	for _, directory := range kept {
+		mayHaveContent := func(erasure *cache.Erasure) bool {
+			return directory.WorkspaceID.IsZero() || directory.WorkspaceID == erasure.WorkspaceID()
+		}
+		if finishIndex == 0 || slices.ContainsFunc(erasures, mayHaveContent) {
+			slog.Warn("a purge lists this executor until the files that an unmount kept are deleted", "path", directory.Path)
+			task.keptDirectories = append(task.keptDirectories, directory)
+		}
+	}
+	e.tasks = append(e.tasks, task)
 }
 
 // advanceTasks removes the tasks that it can finish, and reports the progress.
@@ -125,8 +149,11 @@ func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 			return isDone
 		})
 		task.endedPaths = slices.DeleteFunc(task.endedPaths, func(path string) bool { _, err := os.Lstat(path); return os.IsNotExist(err) })
+		task.keptDirectories = slices.DeleteFunc(task.keptDirectories, snapshot.KeptDirectory.IsEmptyOrRemoved)
 	}
-	isDone := func(task *erasureTask) bool { return len(task.erasures)+len(task.endedPaths) == 0 }
+	isDone := func(task *erasureTask) bool {
+		return len(task.erasures)+len(task.endedPaths)+len(task.keptDirectories) == 0
+	}
 	if slices.ContainsFunc(e.tasks, isDone) {
 		// This comes last, because a task may have waited for a mount to end.
 		if storeErr := e.store.EraseDeleted(ctx); storeErr != nil {

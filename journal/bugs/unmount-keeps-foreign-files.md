@@ -1,8 +1,15 @@
-# A purge overlooks files that an unmount kept
+# A purge overlooked files that an unmount kept
 
-- **Status:** open.
-- **Found by:** an independent tester (a model).
-- **Trigger:** A copy mount has old or unreadable entries of another user than its owner. `unmount` keeps them, and only logs that.
-- **Cause:** The executor deletes only what the owner may, and then drops the mount's record (Q4, Q5).
-- **Suggested fix:** Return the kept path, and list it in `remaining` until it is gone.
-- **Test:** None. The tester's own case is fixed, and this remainder is known from the code.
+**Found by** an independent tester (a model).
+
+**Symptom.** `unmount` of a copy keeps old or unreadable entries of another user than its owner. A later purge reported an empty `remaining`, although those files had its content (Q4, Q5).
+
+**Cause.** The executor dropped the mount's record, and only logged the path.
+
+**Fix.** It stores the record under `kept/` first. A purge of that workspace, or of a related fork, lists the executor until the directory is empty or gone, and the executor logs the path.
+
+**Cost.** One synced file for each such unmount; not measured. The executor does not examine the kept files, so it stays listed also if they lack the purged content.
+
+**Not covered.** Directories that an earlier release kept, and one that somebody has moved since.
+
+**Test.** `TestExecutorIsNamedWhileAnUnmountKeptFiles`.

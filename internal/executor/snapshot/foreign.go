@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -79,6 +80,25 @@ func (c *Capture) checkStepsPermitted(steps []*pb.UpdateStep) error {
 		}
 	}
 	return nil
+}
+
+// A KeptDirectory is the root of an ended copy, with the foreign entries that RemoveTreeAsOwner could not delete.
+type KeptDirectory struct {
+	Path     string
+	Identity Identity
+	// WorkspaceID is the copy's Base.WorkspaceID, or zero if that is unknown.
+	WorkspaceID id.Workspace
+}
+
+// IsEmptyOrRemoved returns false if Path cannot be examined.
+func (k KeptDirectory) IsEmptyOrRemoved() bool {
+	directory, err := openAt(unix.AT_FDCWD, k.Path, directoryFlags, 0)
+	if err != nil {
+		return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
+	}
+	defer unix.Close(directory)
+	identity, err := GetIdentity(directory, "")
+	return err == nil && (identity != k.Identity || IsEmptyDirectory(directory))
 }
 
 // RemoveTreeAsOwner removes the directory with identity, which has name in parent, and its descendants with the permissions of its owner.

@@ -39,6 +39,8 @@ type record struct {
 	Version  int               `json:"version"`
 	Target   []byte            `json:"target"`
 	Identity snapshot.Identity `json:"identity"`
+	// WorkspaceID is Base.WorkspaceID. It is zero in a record of an earlier release.
+	WorkspaceID id.Workspace `json:"workspace_id,omitzero"`
 	// Covered is the empty directory that was at the target, if any.
 	Covered  *ownership `json:"covered,omitempty"`
 	Replaces id.Mount   `json:"replaces,omitzero"`
@@ -59,8 +61,10 @@ func getHiddenName(mountID id.Mount) string  { return ".snapws-hidden-" + mountI
 
 // Backend implements snapshot.Backend.
 type Backend struct {
-	state    *statedir.Directory
-	bootID   string
+	state  *statedir.Directory
+	bootID string
+	// keptPath holds the records of the ended mounts whose directories were kept.
+	keptPath string
 	closing  chan struct{}
 	syncs    sync.WaitGroup
 	flushers snapshot.FlushGroup
@@ -76,7 +80,7 @@ func Open(directory string) (*Backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{state: state, bootID: bootID, closing: make(chan struct{})}
+	b := &Backend{state: state, bootID: bootID, keptPath: filepath.Join(directory, "kept"), closing: make(chan struct{})}
 	for _, mountID := range state.InheritedIDs {
 		if err := b.finishInterruptedPublish(mountID); err != nil {
 			slog.Warn("cannot examine a mount", "mount", mountID, "error", err)
@@ -107,8 +111,11 @@ func hasSibling(stored record, name string) bool {
 	return err == nil && identity == stored.Identity
 }
 
-func (b *Backend) readRecord(mountID id.Mount) (stored record, err error) {
-	path := filepath.Join(b.state.GetPath(mountID), "record.json")
+func (b *Backend) readRecord(mountID id.Mount) (record, error) {
+	return readRecordFile(filepath.Join(b.state.GetPath(mountID), "record.json"))
+}
+
+func readRecordFile(path string) (stored record, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return stored, err
@@ -123,11 +130,15 @@ func (b *Backend) readRecord(mountID id.Mount) (stored record, err error) {
 }
 
 func (b *Backend) writeRecord(mountID id.Mount, stored record) error {
+	return writeRecordFile(filepath.Join(b.state.GetPath(mountID), "record.json"), stored)
+}
+
+func writeRecordFile(path string, stored record) error {
 	data, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(b.state.GetPath(mountID), "record.json"), data, 0o600)
+	return durable.WriteFile(path, data, 0o600)
 }
 
 // Name implements snapshot.Backend.
@@ -147,6 +158,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 		return nil, err
 	}
 	m := &mount{backend: b, id: spec.ID, target: target, root: -1, record: record{Version: recordVersion, Target: []byte(spec.Target), UnsyncedBoot: b.bootID}}
+	m.record.WorkspaceID = spec.Base.WorkspaceID()
 	m.record.Attachment = snapshot.GetAttachment(b.bootID, target.Parent)
 	if err := m.create(ctx, spec); err != nil {
 		return nil, errors.Join(err, m.remove())

@@ -367,6 +367,9 @@ func (m *mount) removeScratch() error {
 	if !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
+	if err := m.backend.recordKeptDirectory(m.id, m.record); err != nil {
+		return err
+	}
 	for _, keptName := range []string{m.target.Name, getKeptName(m.id)} {
 		if unix.Renameat2(parent, name, parent, keptName, unix.RENAME_NOREPLACE) == nil {
 			slog.Warn("an ended mount has files that its owner may not delete, which are kept", "path", filepath.Join(filepath.Dir(m.target.Path), keptName))
