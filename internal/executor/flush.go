@@ -34,6 +34,9 @@ func addFlush(captureMount writeback.CaptureFunc, ignoresFullDisk bool) writebac
 
 // confirmUnchanged must precede the answer that an instance has no changes. A copy is outside the data directory, so its commit state can be older than it.
 func (i *instance) confirmUnchanged(ctx context.Context) error {
+	if err := checkCallerHasNoOtherFiles(ctx, string(i.record.GetDirectory())); err != nil {
+		return err
+	}
 	if i.record.GetBackend() != copyBackend || i.record.GetReadOnly() {
 		return nil
 	}

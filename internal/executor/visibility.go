@@ -33,3 +33,24 @@ func checkVisibleToCaller(ctx context.Context, directory string) error {
 	}
 	return nil
 }
+
+// checkCallerHasNoOtherFiles returns an error if the caller has files in another directory at a mount's path. A caller that lacked the path
+// at the mount may have created it since, and would take "no changes" for its work being saved. A mount socket identifies its mount itself.
+func checkCallerHasNoOtherFiles(ctx context.Context, directory string) error {
+	if ctx.Value(mountSocketKey{}) != nil {
+		return nil
+	}
+	caller := getCaller(ctx)
+	descriptor, err := caller.OpenDirectory(directory, unix.O_RDONLY)
+	if err != nil {
+		return nil //nolint:nilerr // The caller is not known to have the path.
+	}
+	defer unix.Close(descriptor)
+	var seen, own unix.Stat_t
+	if errors.Join(unix.Fstat(descriptor, &seen), unix.Stat(directory, &own)) != nil || seen.Dev == own.Dev && seen.Ino == own.Ino ||
+		snapshot.IsEmptyDirectory(descriptor) {
+		return nil //nolint:nilerr // The mount's own checks report a missing path.
+	}
+	return apierror.New(apierror.InvalidArgument, "the mount has no changes, but process %d has another directory at %q, whose files are not saved: "+
+		"mount at a path that it shares with the executor, with slave or shared propagation, and copy them there", caller.ProcessID, directory)
+}

@@ -72,6 +72,24 @@ func TestMountHiddenFromItsCallerIsRefused(t *testing.T) {
 	})
 }
 
+func TestWorkInACallersOwnDirectoryIsNotReportedAsUnchanged(t *testing.T) {
+	if !testcluster.HasPrivilege() {
+		t.Skip("the test creates a mount namespace, which needs CAP_SYS_ADMIN")
+	}
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		cluster := testcluster.Start(t, testcluster.Config{Backend: backend, StorageCount: 1, ExecutorCount: 1})
+		cluster.Create("ws", "")
+		command := exec.CommandContext(t.Context(), "sh", "-ec", `mount -t tmpfs private "$1"; path=$1/absent/run
+			"$0" mount ws "$path"; "$0" commit "$path"; mkdir -p "$path"; "$0" commit "$path"; echo work >"$path/file"
+			for command in commit unmount; do "$0" --json $command "$path" | grep 'whose files are not saved'; done
+			"$0" unmount --discard "$path"`, cluster.Binary, cluster.NewDirectory())
+		command.Env = append(os.Environ(), "SNAPWS_SOCKET="+cluster.Executors[0].Socket)
+		command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+}
+
 // runScript runs a shell script in directory as owner, or as the caller if that is nil.
 func runScript(t *testing.T, directory string, owner *client.Owner, script string) string {
 	t.Helper()
