@@ -150,7 +150,8 @@ func (s *Segment) link() error {
 		return err
 	}
 	before := s.takeStamp()
-	if err := unix.Linkat(unix.AT_FDCWD, s.getDescriptorPath(), unix.AT_FDCWD, s.path, unix.AT_SYMLINK_FOLLOW); err != nil {
+	// A file that was inherited from another mount namespace cannot be linked. It then counts as deleted, so CheckSegments copies it.
+	if err := unix.Linkat(unix.AT_FDCWD, s.getDescriptorPath(), unix.AT_FDCWD, s.path, unix.AT_SYMLINK_FOLLOW); err != nil && !errors.Is(err, unix.EXDEV) {
 		return &os.PathError{Op: "link", Path: s.path, Err: err}
 	}
 	s.published, s.stamp = true, makeStamp(s.file.Stat())
