@@ -65,7 +65,7 @@ func (e *Erasure) Advance() (isDone bool, err error) {
 	isListed := func(segment *Segment) bool { return e.segmentPaths[segment.path] }
 	if slices.ContainsFunc(w.listCurrentSegments(), isListed) {
 		// The download of an incomplete segment goes on while a mount reads from it.
-		w.replaceSparse(true, func(segment *Segment, _ int64) bool {
+		w.replaceSparse(dropChunks, func(segment *Segment, _ int64) bool {
 			return isListed(segment) && (segment.pinCount == 0 || !segment.IsIncomplete())
 		})
 	}

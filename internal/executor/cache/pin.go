@@ -33,7 +33,7 @@ type Pin struct {
 
 	// The rest is guarded by the workspace's mutex.
 	index    index
-	segments []*Segment // The segments that were current at Attach.
+	segments []*Segment // Segments that were current at Attach.
 	// inherited are the segments of an earlier process's pin, and lost those that could not be opened.
 	inherited []*Segment
 	lost      []*pb.CacheSegmentReference
@@ -96,7 +96,17 @@ func (p *Pin) AttachPlanned() bool {
 }
 
 // holdSegments replaces what an earlier call held. The caller holds the workspace's mutex.
+// It omits unused segments only if there is an excess, because that takes O(tree), and keeps the pin from the layers that name them.
 func (p *Pin) holdSegments(segments []*Segment) {
+	if w := p.workspace; w.hasExcess(EstimateSize(p.tree)) {
+		isUsed := map[*Segment]bool{}
+		for _, entry := range manifest.Diff(manifest.Tree{}, p.tree) {
+			for _, hash := range entry.Chunks {
+				isUsed[w.index[hash].segment] = true
+			}
+		}
+		segments = slices.DeleteFunc(slices.Clone(segments), func(segment *Segment) bool { return !isUsed[segment] && !segment.IsIncomplete() })
+	}
 	for _, segment := range p.segments {
 		segment.pinCount--
 	}

@@ -381,7 +381,7 @@ func (w *Workspace) RetireSegments(isSelected func(*Segment) bool) bool {
 	w.rewriteMutex.Lock()
 	defer w.rewriteMutex.Unlock()
 	selected := slices.DeleteFunc(slices.Clone(w.listCurrentSegments()), func(s *Segment) bool { return !isSelected(s) })
-	return w.replaceSegments(selected, func(chunk.Hash) bool { return true }, true)
+	return w.replaceSegments(selected, func(chunk.Hash) bool { return true }, dropChunks)
 }
 
 // close ends the use of the file. An incomplete segment's content is gone with it.

@@ -20,6 +20,16 @@ const (
 	compactionGrace = time.Minute
 )
 
+// A spacePolicy says what a replacement of segments does if the cache has no room for the copy.
+type spacePolicy int
+
+const (
+	skipReplacement spacePolicy = iota
+	// evictOrSkipReplacement needs a reference to the workspace, which could otherwise be evicted itself.
+	evictOrSkipReplacement
+	dropChunks
+)
+
 // CheckSegments retires every current segment that is damaged or no longer has its
 // name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment.
 func (w *Workspace) CheckSegments() {
@@ -37,7 +47,7 @@ func (w *Workspace) CheckSegments() {
 			bad = append(bad, segment)
 		}
 	}
-	w.replaceSegments(bad, func(chunk.Hash) bool { return true }, true)
+	w.replaceSegments(bad, func(chunk.Hash) bool { return true }, dropChunks)
 }
 
 // listLiveChunks returns the chunks of the newest manifest and of all pins.
@@ -71,7 +81,7 @@ func (w *Workspace) compact(now time.Time) {
 		return
 	}
 	skippedRecent := false
-	w.replaceSparse(false, func(segment *Segment, liveBytes int64) bool {
+	w.replaceSparse(skipReplacement, func(segment *Segment, liveBytes int64) bool {
 		sparse, recent := liveBytes*2 <= segment.size, now.Sub(segment.appendTime) < compactionGrace
 		skippedRecent = skippedRecent || sparse && recent
 		return sparse && !recent && !segment.IsIncomplete()
@@ -83,17 +93,46 @@ func (w *Workspace) compact(now time.Time) {
 	}
 }
 
+// hasExcess reports whether the current segments exceed neededBytes by a quarter and by a sixteenth of the cache. The caller holds the mutex.
+// A pin that held them all would then keep much space from the next mounts, and from its own rebase.
+func (w *Workspace) hasExcess(neededBytes int64) bool {
+	return sumSegmentSizes(w.segments) > neededBytes*5/4+w.cache.config.SizeLimit/16
+}
+
+func sumSegmentSizes(segments []*Segment) (byteCount int64) {
+	for _, segment := range segments {
+		byteCount += segment.getSize()
+	}
+	return byteCount
+}
+
+// CompactExcess precedes Attach. If the workspace has an excess, it replaces the segments that are mostly dead, before the pin can hold them.
+func (p *Pin) CompactExcess() {
+	w := p.workspace
+	w.mutex.Lock()
+	w.compactedSize = min(w.compactedSize, sumSegmentSizes(w.segments))
+	isDue := w.hasExcess(max(w.compactedSize, EstimateSize(p.tree)))
+	w.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	w.replaceSparse(evictOrSkipReplacement, func(segment *Segment, liveBytes int64) bool { return liveBytes*2 <= segment.size && !segment.IsIncomplete() })
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.compactedSize = sumSegmentSizes(w.segments)
+}
+
 // Reclaim frees the dead chunks of segments that no mount uses, for a mount that does not
 // fit otherwise. It drops live chunks that it has no room to copy. It reports whether it freed any.
 func (w *Workspace) Reclaim() bool {
 	w.removeIdleMembers()
-	return w.replaceSparse(true, func(segment *Segment, liveBytes int64) bool {
+	return w.replaceSparse(dropChunks, func(segment *Segment, liveBytes int64) bool {
 		return segment.pinCount == 0 && liveBytes < segment.size
 	})
 }
 
 // replaceSparse replaces the segments that isSelected accepts, which it calls with all locks held.
-func (w *Workspace) replaceSparse(force bool, isSelected func(segment *Segment, liveBytes int64) bool) bool {
+func (w *Workspace) replaceSparse(policy spacePolicy, isSelected func(segment *Segment, liveBytes int64) bool) bool {
 	w.rewriteMutex.Lock()
 	defer w.rewriteMutex.Unlock()
 	live := w.listLiveChunks()
@@ -114,13 +153,12 @@ func (w *Workspace) replaceSparse(force bool, isSelected func(segment *Segment, 
 		segment.mutex.Unlock()
 	}
 	w.mutex.RUnlock()
-	return w.replaceSegments(selected, isLive, force)
+	return w.replaceSegments(selected, isLive, policy)
 }
 
 // replaceSegments copies the intact chunks that keep accepts, then retires the segments.
-// Without room for the copy it does nothing, or with force retires them all the same.
 // The caller holds rewriteMutex.
-func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) bool, force bool) bool {
+func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) bool, policy spacePolicy) bool {
 	if len(segments) == 0 {
 		return false
 	}
@@ -133,13 +171,13 @@ func (w *Workspace) replaceSegments(segments []*Segment, keep func(chunk.Hash) b
 			}
 		}
 	}
-	if w.cache.tryReserve(byteCount) {
+	if w.cache.tryReserve(byteCount) || policy == evictOrSkipReplacement && w.cache.reserve(byteCount) == nil {
 		writer := w.newReservedWriter(byteCount, new(appendTarget))
 		if err := copyChunks(writer, segments, keep); err != nil {
 			slog.Warn("cannot copy cached chunks, which will be fetched again", "workspace", w.ID(), "error", err)
 		}
 		writer.Close()
-	} else if !force {
+	} else if policy != dropChunks {
 		return false
 	}
 

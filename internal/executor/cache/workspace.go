@@ -56,6 +56,8 @@ type Workspace struct {
 	pinCounts         map[TreeKey]int
 	// compactedUsage is the disk usage after the last search for dead chunks.
 	compactedUsage int64
+	// compactedSize is that of the current segments after the last Pin.CompactExcess.
+	compactedSize int64
 }
 
 func loadWorkspace(c *Cache, s *slot) (*Workspace, error) {

@@ -116,7 +116,7 @@ func (w *Workspace) appendTo(target *appendTarget, chunks []chunk.Content) (*Seg
 	defer target.mutex.Unlock()
 	sizeLimit, isTail := int64(maxSegmentSize), target == &w.tail
 	if isTail {
-		sizeLimit = min(max(minTailSize, w.slot.usage.Load()/8), maxSegmentSize)
+		sizeLimit = min(max(minTailSize, w.slot.usage.Load()/8), maxSegmentSize, max(w.cache.config.SizeLimit/32, MinPlannedBytes))
 	}
 	for {
 		if target.segment != nil {

@@ -91,6 +91,7 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	}
 	view := &View{Pin: w.Pin(request.Holder, request.getKey(), tree), workspace: w, usage: usage}
 	progress.From(ctx).Enter(progress.PhaseCache)
+	view.CompactExcess()
 	// On a cold cache this takes O(workspace), so it runs while the missing chunks are listed.
 	var flush sync.WaitGroup
 	if w.GetCompleteGeneration() == 0 {
