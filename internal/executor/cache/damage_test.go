@@ -179,6 +179,18 @@ func TestScrubFindsAChangeThatAnAppendHid(t *testing.T) {
 	require.ErrorIs(t, mounted.CheckIntegrity(), ErrDamaged)
 }
 
+func TestChangeThatAnAppendHidReachesNoNewPin(t *testing.T) {
+	c, workspaceID, first := openCache(t, t.TempDir(), 0), id.New[id.Workspace](), version{}.replaceFiles(0, 2, 1000)
+	pinVersion(t, c, workspaceID, id.Mount{}, first)
+	second := first.replaceFiles(2, 1, 1000)
+	mounted, _ := pinVersion(t, c, workspaceID, id.Mount{}, second)
+	tail := mounted.workspace.tail.segment
+	flipByte(t, tail.path)
+	tail.stamp = tail.takeStamp()
+	next, _ := pinVersion(t, c, workspaceID, id.Mount{}, second)
+	require.False(t, next.HasSegmentFile(tail.path))
+}
+
 func TestRemountingForgetsOnlyWhatAPowerLossDid(t *testing.T) {
 	for _, knownBefore := range []bool{false, true} {
 		directory, workspaceID, holder, v := t.TempDir(), id.New[id.Workspace](), id.New[id.Mount](), version{}.replaceFiles(0, 5, 1000)

@@ -31,9 +31,11 @@ const (
 )
 
 // CheckSegments retires every current segment that is damaged or no longer has its
-// name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment.
+// name, and copies its intact chunks to a new one. It costs two stat calls per unchanged segment, and a hash of the tail after an append.
 func (w *Workspace) CheckSegments() {
-	isBad := func(segment *Segment) bool { return !segment.check() || !segment.isShareable() }
+	isBad := func(segment *Segment) bool {
+		return segment.scrub(anyTime) || !segment.check() || !segment.isShareable()
+	}
 	if !slices.ContainsFunc(w.listCurrentSegments(), isBad) {
 		return
 	}
@@ -116,7 +118,9 @@ func (p *Pin) CompactExcess() {
 	if !isDue {
 		return
 	}
-	w.replaceSparse(evictOrSkipReplacement, func(segment *Segment, liveBytes int64) bool { return liveBytes*2 <= segment.size && !segment.IsIncomplete() })
+	w.replaceSparse(evictOrSkipReplacement, func(segment *Segment, liveBytes int64) bool {
+		return liveBytes*2 <= segment.size && !segment.IsIncomplete()
+	})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.compactedSize = sumSegmentSizes(w.segments)

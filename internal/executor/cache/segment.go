@@ -64,7 +64,7 @@ func alignSize(size int) int64 { return (int64(size) + BlockSize - 1) &^ (BlockS
 // all of its chunks are hashed again. Even then new pins get a copy, because the change may have been
 // undone after the kernel cached its bytes. An append also changes the stamp, and would hide a
 // simultaneous change. So a bulk download fills a file that has no name yet, and an
-// append to a published file checks the stamp first and schedules a scrub.
+// append to a published file checks the stamp first and schedules a scrub, which also precedes the next pin.
 type Segment struct {
 	id   SegmentID
 	path string
@@ -356,6 +356,8 @@ func (s *Segment) check() bool {
 
 // scrub hashes the segment if that is due, and reports whether it found damage.
 func (s *Segment) scrub(now time.Time) bool {
+	s.verifyMutex.Lock()
+	defer s.verifyMutex.Unlock()
 	s.mutex.Lock()
 	due := !s.scrubTime.IsZero() && now.After(s.scrubTime)
 	if due {

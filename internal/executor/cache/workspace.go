@@ -123,6 +123,7 @@ func (w *Workspace) flush() error {
 func (w *Workspace) unload() error {
 	err := w.flush()
 	for _, segment := range w.listSegments() {
+		segment.scrub(anyTime)
 		segment.syncWrites()
 	}
 	w.flushIndex()

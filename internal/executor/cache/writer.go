@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	minTailSize = 64 << 20
+	// maxTailSize bounds what a mount hashes after an append.
+	maxTailSize = 16 << 20
 	// indexBytesPerChunk bounds a chunk's share of the index file.
 	indexBytesPerChunk = 40
 )
@@ -116,7 +117,7 @@ func (w *Workspace) appendTo(target *appendTarget, chunks []chunk.Content) (*Seg
 	defer target.mutex.Unlock()
 	sizeLimit, isTail := int64(maxSegmentSize), target == &w.tail
 	if isTail {
-		sizeLimit = min(max(minTailSize, w.slot.usage.Load()/8), maxSegmentSize, max(w.cache.config.SizeLimit/32, MinPlannedBytes))
+		sizeLimit = min(max(w.cache.config.SizeLimit/32, MinPlannedBytes), maxTailSize)
 	}
 	for {
 		if target.segment != nil {
