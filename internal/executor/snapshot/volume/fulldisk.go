@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
 // Another program can fill the disk faster than the shares shrink, or while this process is down. Three measures keep accepted writes then:
@@ -102,13 +103,12 @@ func (v *Volume) startFlush(usedBytes int64) {
 // GuardFlush calls flush, unless the disk is full. The volume's dirty data can wait for space, whereas a write that fails is lost.
 // On a disk with little room, it first allocates the range from which ext4 takes blocks, so that the disk may fill during the flush.
 func (v *Volume) GuardFlush(flush func() error) error {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(v.pool.directory, &disk); err == nil && int64(disk.Bavail)*disk.Bsize < minFlushFreeBytes {
+	if space, err := snapshot.GetDiskSpace(v.pool.directory); err == nil && space.FreeBytes < minFlushFreeBytes {
 		return v.newFullDiskError()
 	}
 	if endOffset := v.reserveFlushRange(); endOffset > 0 {
 		defer v.trimFlushRange(endOffset)
-		if errors.Is(unix.Fallocate(int(v.image.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, endOffset), unix.ENOSPC) {
+		if err := unix.Fallocate(int(v.image.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, endOffset); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
 			return v.newFullDiskError()
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
 // The limits of all mounts exceed the disk, and a write that ext4 has accepted is lost if the image cannot grow.
@@ -56,8 +58,8 @@ func getAllowance(usedBytes, share int64) int64 {
 	return (usedBytes + share) / allowanceStep * allowanceStep
 }
 
-func (p *Pool) getReserveBytes() int64 {
-	return min(max(p.fileSystemBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+func getReserveBytes(space snapshot.DiskSpace) int64 {
+	return min(max(space.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
 }
 
 func getUsedBytes(status *unix.Statfs_t) int64 { return int64(status.Blocks-status.Bfree) * blockSize }
@@ -134,7 +136,7 @@ func (p *Pool) GuardAllocation(byteCount int64, allocate func() error) error {
 	defer p.assignShares(true, 0)
 	// The cache may use half of the reserve. The first call decides, and the second one counts what runs wrote before their shares shrank.
 	for _, claimedBytes := range []int64{0, byteCount} {
-		if p.assignShares(true, claimedBytes); p.headroomBytes+claimedBytes-byteCount < -p.getReserveBytes()/2 {
+		if p.assignShares(true, claimedBytes); p.headroomBytes+claimedBytes-byteCount < -p.reserveBytes/2 {
 			return unix.ENOSPC
 		}
 	}
@@ -165,12 +167,13 @@ func (p *Pool) assignShares(mayOvercommit bool, claimedBytes int64) time.Duratio
 		}
 	}
 	// The images are examined first, so that a block that is written meanwhile is counted twice, rather than not at all.
-	var status unix.Statfs_t
-	if err := unix.Statfs(p.directory, &status); err != nil {
+	space, err := snapshot.GetDiskSpace(p.directory)
+	if err != nil {
 		return maxRebalanceInterval
 	}
-	freeBytes := int64(status.Bavail) * status.Bsize
-	p.headroomBytes = freeBytes - p.getReserveBytes() - unwrittenBytes - claimedBytes
+	freeBytes := space.FreeBytes
+	p.reserveBytes = getReserveBytes(space)
+	p.headroomBytes = freeBytes - p.reserveBytes - unwrittenBytes - claimedBytes
 	share := getShare(p.headroomBytes, demands, mayOvercommit)
 	for v, used := range usedBytes {
 		// The minimum lets overlayfs create its directories.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/statedir"
 )
 
@@ -43,6 +44,7 @@ type Pool struct {
 	active     map[*Volume]struct{}
 	// headroomBytes is what the active volumes may still allocate together, as of the last rebalance.
 	headroomBytes     int64
+	reserveBytes      int64
 	preallocatedBytes int64
 	hasEmergencyFile  bool
 
@@ -53,8 +55,12 @@ type Pool struct {
 
 // Open returns a pool that keeps spare volumes in directory.
 func Open(directory string) (*Pool, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
 	var status unix.Statfs_t
-	if err := errors.Join(os.MkdirAll(directory, 0o700), unix.Statfs(directory, &status)); err != nil {
+	space, err := snapshot.GetDiskSpace(directory)
+	if err = errors.Join(err, unix.Statfs(directory, &status)); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
@@ -65,13 +71,13 @@ func Open(directory string) (*Pool, error) {
 		return nil, err
 	}
 	p := &Pool{
-		directory: directory, fileSystemBytes: int64(status.Blocks) * status.Bsize,
+		directory: directory, fileSystemBytes: int64(status.Blocks) * status.Bsize, reserveBytes: getReserveBytes(space),
 		templates: map[capacity]func() (template, error){}, active: map[*Volume]struct{}{},
 		refillRequests: make(chan struct{}, 1), rebalanceRequests: make(chan struct{}, 1), closing: make(chan struct{}),
 	}
 	p.destructions.SetLimit(16)
 	p.flushes.SetLimit(16)
-	p.headroomBytes = int64(status.Bavail)*status.Bsize - p.getReserveBytes()
+	p.headroomBytes = space.FreeBytes - p.reserveBytes
 	p.loops.Go(p.maintainSpares)
 	p.loops.Go(p.maintainLimits)
 	return p, nil
