@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -92,42 +91,6 @@ func readNames(directory int) ([]string, error) {
 			}
 		}
 	}
-}
-
-// RemoveTree removes name and its descendants, whatever their modes. It does not enter other mounts.
-func RemoveTree(directory int, name string) error {
-	err := unix.Unlinkat(directory, name, 0)
-	if errors.Is(err, unix.EISDIR) {
-		if err = removeChildren(directory, name); err == nil {
-			err = unix.Unlinkat(directory, name, unix.AT_REMOVEDIR)
-		}
-	}
-	if errors.Is(err, unix.ENOENT) {
-		return nil
-	}
-	return err
-}
-
-func removeChildren(parent int, name string) error {
-	directory, err := openAt(parent, name, directoryFlags, unix.RESOLVE_NO_XDEV)
-	if errors.Is(err, unix.EACCES) {
-		var restoreMode func() error
-		if directory, restoreMode, err = openWithPermission(parent, name, directoryFlags, 0o700); err == nil {
-			_ = restoreMode() // The mode is set again below.
-		}
-	}
-	if err != nil {
-		return err
-	}
-	defer unix.Close(directory)
-	names, err := readNames(directory)
-	if len(names) > 0 {
-		_ = unix.Fchmod(directory, 0o700) // If the permission was needed, the removal reports it.
-	}
-	for _, child := range names {
-		err = cmp.Or(err, RemoveTree(directory, child))
-	}
-	return err
 }
 
 // NewPathError gives the failure of a system call on a user's path its API code.

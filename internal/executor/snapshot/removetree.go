@@ -1,0 +1,89 @@
+package snapshot
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRemovalDepth bounds the descriptors of a removal, since a run can nest directories without limit.
+const maxRemovalDepth = 128
+
+// A treeRemoval empties the directory top. It moves each directory at maxRemovalDepth into top.
+type treeRemoval struct {
+	top int
+	// pendingNames are the entries of top that are left.
+	pendingNames []string
+}
+
+// RemoveTree removes name and its descendants, whatever their modes. It does not enter other mounts.
+func RemoveTree(directory int, name string) error {
+	return removeEntry(directory, name, func() error { return removeChildren(directory, name) })
+}
+
+// removeEntry calls emptyDirectory if name is a directory.
+func removeEntry(directory int, name string, emptyDirectory func() error) error {
+	err := unix.Unlinkat(directory, name, 0)
+	if errors.Is(err, unix.EISDIR) {
+		if err = emptyDirectory(); err == nil {
+			err = unix.Unlinkat(directory, name, unix.AT_REMOVEDIR)
+		}
+	}
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+func removeChildren(parent int, name string) error {
+	top, names, err := openForRemoval(parent, name)
+	if top < 0 {
+		return err
+	}
+	defer unix.Close(top)
+	for r := (&treeRemoval{top, names}); len(r.pendingNames) > 0; r.pendingNames = r.pendingNames[1:] {
+		err = cmp.Or(err, r.removeDescendant(top, r.pendingNames[0], 1))
+	}
+	return err
+}
+
+func (r *treeRemoval) removeDescendant(parent int, name string, depth int) error {
+	return removeEntry(parent, name, func() error {
+		directory, names, err := openForRemoval(parent, name)
+		if directory < 0 {
+			return err
+		}
+		defer unix.Close(directory)
+		if depth == maxRemovalDepth && len(names) > 0 {
+			movedName := rand.Text()
+			if err = unix.Renameat(parent, name, r.top, movedName); err == nil {
+				r.pendingNames = append(r.pendingNames, movedName)
+			}
+			return err
+		}
+		for _, child := range names {
+			err = cmp.Or(err, r.removeDescendant(directory, child, depth+1))
+		}
+		return err
+	})
+}
+
+// openForRemoval opens and lists a directory, and makes it writable. directory is negative unless the caller must close it.
+func openForRemoval(parent int, name string) (directory int, names []string, err error) {
+	directory, err = openAt(parent, name, directoryFlags, unix.RESOLVE_NO_XDEV)
+	if errors.Is(err, unix.EACCES) {
+		var restoreMode func() error
+		if directory, restoreMode, err = openWithPermission(parent, name, directoryFlags, 0o700); err == nil {
+			_ = restoreMode() // The mode is set again below.
+		}
+	}
+	if err != nil {
+		return -1, nil, err
+	}
+	if names, err = readNames(directory); len(names) > 0 {
+		_ = unix.Fchmod(directory, 0o700) // If the permission was needed, the removal reports it.
+	}
+	return directory, names, err
+}
