@@ -63,3 +63,20 @@ func TestMountPointDeniesAccessBeforeTheExecutorStarts(t *testing.T) {
 	require.NoError(t, f.Executors[1].Client.Unmount(t.Context(), parent+"/abandoned", client.UnmountOptions{}))
 	require.Equal(t, "abandoned 700\ndiscarded 2750\nrebased 2750\n", f.runScript(parent, "stat --format='%n %a' *"))
 }
+
+func TestUnmountedCopyStaysRemovedAfterAPowerLoss(t *testing.T) {
+	for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			f := newDiskFixture(t, testcluster.Copy, fileSystem)
+			other, path := f.Executors[1].Client, f.disk.mountPoint+"/run" // Its data directory is not on f.disk.
+			_, err := other.Mount(t.Context(), "ws", path, client.MountOptions{})
+			require.NoError(t, err)
+			f.disk.syncFiles()
+			require.NoError(t, other.Unmount(t.Context(), path, client.UnmountOptions{}))
+			f.Executors[1].Kill()
+			f.cutPower()
+			f.disk.restorePower()
+			require.Empty(t, f.runScript(f.disk.mountPoint, "find . -maxdepth 1 -name run -o -name '.snapws-*'"))
+		})
+	}
+}

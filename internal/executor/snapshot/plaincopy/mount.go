@@ -16,6 +16,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/snapshot/usage"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 type mount struct {
@@ -362,7 +363,10 @@ func (m *mount) removeScratch() error {
 		if m.backend.state.MoveToTrash(parent, name) == nil {
 			return nil
 		}
-		return snapshot.RemoveTree(parent, name)
+		err = snapshot.RemoveTree(parent, name)
+	}
+	if err == nil {
+		return m.syncParent() // The record may be on another file system, where a power loss would keep its removal and undo this one.
 	}
 	if !errors.Is(err, fs.ErrPermission) {
 		return err
@@ -375,6 +379,14 @@ func (m *mount) removeScratch() error {
 			slog.Warn("an ended mount has files that its owner may not delete, which are kept", "path", filepath.Join(filepath.Dir(m.target.Path), keptName))
 			return nil
 		}
+	}
+	return err
+}
+
+func (m *mount) syncParent() error {
+	err := durable.SyncDirectory(snapshot.GetDescriptorPath(m.target.Parent))
+	if errors.Is(err, fs.ErrPermission) && m.root >= 0 { // An unprivileged executor may be allowed only to search and write the parent.
+		return os.NewSyscallError("syncfs", unix.Syncfs(m.root))
 	}
 	return err
 }
