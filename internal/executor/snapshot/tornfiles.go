@@ -54,7 +54,8 @@ func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureO
 		others = fmt.Sprintf(", and so may %d other file(s), such as %q", len(paths)-1, paths[1:min(len(paths), maxReportedTornPaths)])
 	}
 	return nil, apierror.New(apierror.BaseDamaged, "%q may be incomplete%s: the machine stopped before the run's changes were known to be on disk; "+
-		"nothing was saved: write such a file again, run `touch -a` on it to save it as it is, or save all with `snapws commit --accept-torn-files`", paths[0], others)
+		"nothing was saved: write such a file again, run `touch -a` on it to save it as it is, or save all with `snapws commit --accept-torn-files`",
+		paths[0], others)
 }
 
 func (s *Scanner) findLastLossNanos() (endNanos int64) {

@@ -137,7 +137,8 @@ func (m *mount) adopt(root int) (err error) {
 
 // replace ends replaced on disk, and then swaps the two mounts.
 func (m *mount) replace(replaced *mount, overlay, directory int) error {
-	m.record = record{Replaces: replaced.id, IsTargetCreated: replaced.record.IsTargetCreated, Covered: replaced.record.Covered, RestartRecord: m.record.RestartRecord}
+	m.record.IsPending, m.record.Replaces = false, replaced.id
+	m.record.IsTargetCreated, m.record.Covered = replaced.record.IsTargetCreated, replaced.record.Covered
 	err := writeRecord(directory, m.record)
 	if err == nil {
 		err = os.NewSyscallError("fsync", unix.Fsync(directory))
