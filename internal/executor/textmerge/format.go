@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,7 +31,7 @@ func checkFormat(filePath string, base, ours, theirs, merged []byte) error {
 	case ".json", ".ipynb":
 		name, parse = "JSON", parseJSON
 	case ".yaml", ".yml":
-		name, parse, isBounded = "YAML", parseYAML, true
+		name, defect, parse, isBounded = "YAML", "a duplicated key or anchor", parseYAML, true
 	case ".toml":
 		name, parse, isBounded = "TOML", parseTOML, true
 	case ".csv", ".tsv":
@@ -117,8 +118,12 @@ func countDuplicatedJSONKeys(decoder *json.Decoder) (count int) {
 	return count
 }
 
-// parseYAML counts the duplicated keys of all documents.
+// yamlVersionDirective matches what the parser refuses for any version but 1.1, although it reads the syntax of 1.2.
+var yamlVersionDirective = regexp.MustCompile(`(?m)^%YAML[ \t]+1\.\d+`)
+
+// parseYAML counts the duplicated keys and anchors of all documents. PyYAML refuses the latter, and others bind a later alias to the wrong node.
 func parseYAML(content []byte) (count int, err error) {
+	content = yamlVersionDirective.ReplaceAllLiteral(content, []byte("%YAML 1.1"))
 	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
@@ -126,11 +131,15 @@ func parseYAML(content []byte) (count int, err error) {
 		} else if err != nil {
 			return 0, err
 		}
-		count += countDuplicatedYAMLKeys(&document)
+		count += countDuplicatedYAMLNames(&document, map[string]bool{})
 	}
 }
 
-func countDuplicatedYAMLKeys(node *yaml.Node) (count int) {
+func countDuplicatedYAMLNames(node *yaml.Node, isAnchor map[string]bool) (count int) {
+	if isAnchor[node.Anchor] {
+		count++
+	}
+	isAnchor[node.Anchor] = node.Anchor != ""
 	keys := map[string]bool{}
 	for index, child := range node.Content {
 		if node.Kind == yaml.MappingNode && index%2 == 0 && child.Kind == yaml.ScalarNode {
@@ -139,7 +148,7 @@ func countDuplicatedYAMLKeys(node *yaml.Node) (count int) {
 			}
 			keys[child.Value] = true
 		}
-		count += countDuplicatedYAMLKeys(child)
+		count += countDuplicatedYAMLNames(child, isAnchor)
 	}
 	return count
 }
