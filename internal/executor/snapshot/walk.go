@@ -244,8 +244,11 @@ func (w *walker) readDirectory(directory int, path string, n, previous *node) er
 	if err := manifest.ValidateTotals(w.nodeCount.Add(int64(len(n.children)))-int64(w.baseTree.Len()), 0); err != nil {
 		return err
 	}
-	prefix := manifest.GetPrefix(path)
-	return w.forEach(len(n.children), func(index int) error {
+	prefix, slots := manifest.GetPrefix(path), deepCaptures
+	if w.Base == nil {
+		slots = deepImports
+	}
+	return w.forEachChild(path, slots, len(n.children), len(n.children), func(index int) error {
 		child, previousChild := &n.children[index], (*node)(nil)
 		if w.skipsIgnored && w.options.isIgnored(prefix+child.name) {
 			return nil
