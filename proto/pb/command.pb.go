@@ -1416,8 +1416,10 @@ type Precondition struct {
 	// Since version 2. The commit deletes the directory at path and creates it again.
 	// Once it is accepted, other mounts of older generations cannot change anything in that directory.
 	ReplacesDirectory bool `protobuf:"varint,4,opt,name=replaces_directory,json=replacesDirectory,proto3" json:"replaces_directory,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 3. A symbolic link on the way to path, or to a possible match of glob, is covered too.
+	CoversLinks   bool `protobuf:"varint,30,opt,name=covers_links,json=coversLinks,proto3" json:"covers_links,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Precondition) Reset() {
@@ -1474,6 +1476,13 @@ func (x *Precondition) GetGlob() string {
 func (x *Precondition) GetReplacesDirectory() bool {
 	if x != nil {
 		return x.ReplacesDirectory
+	}
+	return false
+}
+
+func (x *Precondition) GetCoversLinks() bool {
+	if x != nil {
+		return x.CoversLinks
 	}
 	return false
 }
@@ -2901,12 +2910,13 @@ const file_command_proto_rawDesc = "" +
 	"\x05Delta\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.snapws.v1.ChangeR\achanges\x12;\n" +
 	"\rinline_chunks\x18\x02 \x03(\v2\x16.snapws.v1.InlineChunkR\finlineChunks\x12%\n" +
-	"\x05packs\x18\x03 \x03(\v2\x0f.snapws.v1.PackR\x05packs\"\x8e\x01\n" +
+	"\x05packs\x18\x03 \x03(\v2\x0f.snapws.v1.PackR\x05packs\"\xb1\x01\n" +
 	"\fPrecondition\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x12\n" +
 	"\x04glob\x18\x03 \x01(\tR\x04glob\x12-\n" +
-	"\x12replaces_directory\x18\x04 \x01(\bR\x11replacesDirectory\"\xa8\x02\n" +
+	"\x12replaces_directory\x18\x04 \x01(\bR\x11replacesDirectory\x12!\n" +
+	"\fcovers_links\x18\x1e \x01(\bR\vcoversLinks\"\xa8\x02\n" +
 	"\n" +
 	"StageDelta\x12\x19\n" +
 	"\bstage_id\x18\x01 \x01(\fR\astageId\x12\x1f\n" +

@@ -84,7 +84,8 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 			"%q is a read-only mount, but %q has changed: save it with `snapws commit --to-fork NAME`, or unmount with --discard",
 			l.record.GetDirectory(), c.changes[0].GetPath())
 	}
-	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, c.addPreconditions, func() error { c.addSources(); return nil }); err != nil {
+	addPreconditions := func() error { return c.addPreconditions(ctx) }
+	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err
 	}
 	if err := l.recoverChangeSets(ctx, c.changes); err != nil {

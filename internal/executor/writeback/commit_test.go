@@ -71,6 +71,7 @@ func TestPreconditionDecisions(t *testing.T) {
 	}{
 		"plain files":              {"", "touch a", "echo 1 > a", ""},
 		"a database":               {"", "", "echo 1 > a.sqlite", "a.sqlite a.sqlite-journal a.sqlite-shm a.sqlite-wal"},
+		"a required database":      {"a.sqlite", "touch a.sqlite", "touch b", "a.sqlite a.sqlite-journal a.sqlite-shm a.sqlite-wal"},
 		"a replaced directory":     {"", "mkdir d; touch d/a", "rm -r d; mkdir d", "d"},
 		"a Git directory":          {"b", repository, "touch .git/refs/a", ".git? b"},
 		"a required one":           {".git", repository, "touch .git/refs/a", ".git"},
@@ -81,7 +82,7 @@ func TestPreconditionDecisions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			loop, _ := newTestLoop(t, pb.MergeMode_MERGE_MODE_NONE, c.base, c.script, "")
 			loop.storage, loop.request.RequireUnchanged = &storageclient.Client{}, encodePaths(c.required)
-			require.NoError(t, loop.addPreconditions())
+			require.NoError(t, loop.addPreconditions(t.Context()))
 			loop.adoptGitMerge(&merger{}, 9)
 			var described []string
 			for _, precondition := range loop.preconditions {

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -24,11 +25,16 @@ const (
 type scope struct{ path, glob string }
 
 // addPreconditions adds the caller's preconditions, and those of the changed atomic groups and the replaced directories.
-func (c *commit) addPreconditions() error {
+func (c *commit) addPreconditions(ctx context.Context) error {
 	required, err := resolveRequiredPaths(c.savedTree, c.capture.Tree, c.request.GetRequireUnchanged())
 	if err != nil {
 		return err
 	}
+	sidecars, err := c.listSidecarScopes(ctx, required)
+	if err != nil {
+		return err
+	}
+	required = append(required, sidecars...)
 	c.scopes = map[scope]string{}
 	isVisited := map[*pathrules.Group]bool{nil: true}
 	for _, listed := range c.changes {
@@ -48,6 +54,7 @@ func (c *commit) addPreconditions() error {
 	hasVersion2 := c.storage.IsActive(format.StateVersion2)
 	for _, covered := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
 		precondition := &pb.Precondition{Path: []byte(covered.path), BaseGeneration: uint64(c.GetShownGeneration())}
+		precondition.CoversLinks = c.scopes[covered] == reasonRequired
 		if hasVersion2 {
 			precondition.Glob = covered.glob
 		}
@@ -65,6 +72,44 @@ func (c *commit) addPreconditions() error {
 		c.preconditions = append(c.preconditions, &pb.Precondition{Path: []byte(directory), BaseGeneration: uint64(base), ReplacesDirectory: hasVersion2})
 	}
 	return nil
+}
+
+// listSidecarScopes returns the logs of the databases that required covers. A transaction may be only there.
+func (c *commit) listSidecarScopes(ctx context.Context, required []scope) (sidecars []scope, _ error) {
+	classifier := c.newChangeClassifier(ctx, c.capture)
+	listSuffixes := func(path string) (suffixes []string) {
+		directory, name := manifest.SplitPath(path)
+		if group := classifier.Classify(path).Group; group != nil && group.Directory == directory {
+			for _, other := range group.Names {
+				if suffix, isSidecar := strings.CutPrefix(other, name); isSidecar && suffix != "" {
+					suffixes = append(suffixes, suffix)
+				}
+			}
+		}
+		return suffixes
+	}
+	for _, covered := range required {
+		if covered.glob == "" {
+			if covered.path != "" && c.savedTree.Get(covered.path).Kind != manifest.Directory {
+				for _, suffix := range listSuffixes(covered.path) {
+					sidecars = append(sidecars, scope{path: covered.path + suffix})
+				}
+			}
+			continue
+		}
+		glob, isSuffix := pathglob.New(covered.glob), map[string]bool{}
+		for entry := range listGlobCandidates(c.savedTree, covered.path, glob) {
+			if relative := entry.Path[len(manifest.GetPrefix(covered.path)):]; entry.Kind == manifest.File && glob.Match(relative) {
+				for _, suffix := range listSuffixes(entry.Path) {
+					isSuffix[suffix] = isSuffix[suffix] || !glob.Match(relative+suffix)
+				}
+			}
+		}
+		if suffixes := slices.DeleteFunc(sortKeys(isSuffix), func(suffix string) bool { return !isSuffix[suffix] }); len(suffixes) > 0 {
+			sidecars = append(sidecars, scope{covered.path, covered.glob + "{" + strings.Join(suffixes, ",") + "}"})
+		}
+	}
+	return sidecars, classifier.readErr
 }
 
 func (c *commit) addGroupScopes(group *pathrules.Group) {
@@ -105,5 +150,6 @@ func (c *commit) findPreconditionReason(path string) (reason string) {
 
 func (s scope) hasMatch(path string) bool {
 	relative, isBelow := strings.CutPrefix(path, manifest.GetPrefix(s.path))
-	return isBelow && pathglob.New(s.glob).Match(relative)
+	glob := pathglob.New(s.glob)
+	return isBelow && (glob.Match(relative) || slices.ContainsFunc(glob.ListSplits(), func(split pathglob.Split) bool { return split.Start.Match(relative) }))
 }

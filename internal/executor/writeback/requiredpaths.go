@@ -3,6 +3,7 @@ package writeback
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -120,12 +121,8 @@ func (r *pathResolver) resolveGlob(directory, pattern string) (matchCount int, e
 		return 0, err
 	}
 	r.scopes = append(r.scopes, scope{directory, pattern})
-	entries := r.tree.Children(directory)
-	if glob.IsRecursive() {
-		entries = r.tree.Descendants(directory)
-	}
-	splits := splitGlob(pattern)
-	for entry := range entries {
+	splits := glob.ListSplits()
+	for entry := range listGlobCandidates(r.tree, directory, glob) {
 		relative := entry.Path[len(manifest.GetPrefix(directory)):]
 		if err := r.countStep(); err != nil {
 			return 0, err
@@ -137,12 +134,12 @@ func (r *pathResolver) resolveGlob(directory, pattern string) (matchCount int, e
 			}
 		}
 		for _, split := range splits {
-			if entry.Kind != manifest.Symlink || !split.start.Match(relative) {
+			if entry.Kind != manifest.Symlink || !split.Start.Match(relative) {
 				continue
 			}
 			// The glob goes on behind this link. All that the link leads to is covered, so the rest is resolved only to count its matches.
 			probe := &pathResolver{tree: r.tree, argument: r.argument, stepCount: r.stepCount, isFollowed: map[string]bool{}, isCovered: map[string]bool{}}
-			problem, err := probe.resolvePath("", slices.Concat(strings.Split(entry.Path, "/"), split.rest), len(split.rest))
+			problem, err := probe.resolvePath("", slices.Concat(strings.Split(entry.Path, "/"), split.Rest), len(split.Rest))
 			if r.stepCount = probe.stepCount; problem == "" && !probe.endsAtAbsent {
 				matchCount++
 			}
@@ -154,21 +151,12 @@ func (r *pathResolver) resolveGlob(directory, pattern string) (matchCount int, e
 	return matchCount, nil
 }
 
-// A globSplit is a glob cut at a slash.
-type globSplit struct {
-	start *pathglob.Glob
-	rest  []string
-}
-
-// splitGlob cuts pattern at each slash before the first **, which, as in a shell, follows no link.
-func splitGlob(pattern string) (splits []globSplit) {
-	beforeRecursion, _, _ := strings.Cut(pattern, "**")
-	for directory := range manifest.Ancestors(beforeRecursion) {
-		if start, err := pathglob.Compile(directory); err == nil {
-			splits = append(splits, globSplit{start, strings.Split(pattern[len(directory)+1:], "/")})
-		}
+// listGlobCandidates returns the entries of tree that glob can match below directory.
+func listGlobCandidates(tree manifest.Tree, directory string, glob *pathglob.Glob) iter.Seq[manifest.Entry] {
+	if glob.IsRecursive() {
+		return tree.Descendants(directory)
 	}
-	return splits
+	return tree.Children(directory)
 }
 
 func (r *pathResolver) followLinksBelow(directory string) error {

@@ -73,6 +73,23 @@ func (g *Glob) IsRecursive() bool {
 	return strings.Contains(g.pattern, "/") || strings.Contains(g.pattern, "**")
 }
 
+// A Split is a glob cut at a slash. Rest has the names after it.
+type Split struct {
+	Start *Glob
+	Rest  []string
+}
+
+// ListSplits cuts the pattern at each slash before the first **, which, as in a shell, follows no link.
+func (g *Glob) ListSplits() (splits []Split) {
+	beforeRecursion, _, _ := strings.Cut(g.pattern, "**")
+	for index := strings.LastIndexByte(beforeRecursion, '/'); index > 0; index = strings.LastIndexByte(beforeRecursion[:index], '/') {
+		if start, err := Compile(g.pattern[:index]); err == nil {
+			splits = append(splits, Split{start, strings.Split(g.pattern[index+1:], "/")})
+		}
+	}
+	return splits
+}
+
 // Match reports whether the whole of path matches. A nil Glob matches nothing.
 func (g *Glob) Match(path string) bool {
 	switch {

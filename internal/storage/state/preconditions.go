@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quillfern/snapws/internal/format"
@@ -27,7 +28,14 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 		if err != nil {
 			return err
 		}
+		coversLinks := precondition.CoversLinks && e.t.isActive(format.StateVersion3)
 		changed := e.getForeignTreeGeneration(path)
+		if coversLinks && changed <= base {
+			if changed = e.getForeignLinkGeneration(path); changed > base {
+				e.addConflict(path, changed)
+				continue
+			}
+		}
 		if changed <= base {
 			continue
 		}
@@ -36,7 +44,11 @@ func (e *editor) checkPreconditions(preconditions []*pb.Precondition) error {
 			if err != nil {
 				return err
 			}
-			if remainingSteps = e.checkGlob(path, glob, base, remainingSteps-globCompilationSteps); remainingSteps > 0 {
+			var splits []pathglob.Split
+			if coversLinks {
+				splits = glob.ListSplits()
+			}
+			if remainingSteps = e.checkGlob(path, glob, splits, base, remainingSteps-globCompilationSteps*(1+len(splits))); remainingSteps > 0 {
 				continue
 			}
 		}
@@ -50,13 +62,28 @@ func (e *editor) getForeignTreeGeneration(path string) uint64 {
 	return max(e.rows.findVersion(path, newestGeneration).getForeignGeneration(e.mount), e.getForeignDescendantGeneration(path))
 }
 
+// getForeignLinkGeneration returns the generation in which another mount made an ancestor of path a symbolic link, or 0.
+func (e *editor) getForeignLinkGeneration(path string) uint64 {
+	for ancestor := range manifest.Ancestors(path) {
+		switch version := e.rows.findVersion(ancestor, newestGeneration); version.getKind() {
+		case manifest.Absent:
+		case manifest.Symlink:
+			return version.getForeignGeneration(e.mount)
+		default:
+			return 0
+		}
+	}
+	return 0
+}
+
 func (e *editor) getForeignDescendantGeneration(directory string) uint64 {
 	return getForeignSubtreeGeneration(e.t.getSummary(e.workspace, directory), e.mount)
 }
 
-// checkGlob adds a conflict for each match below directory that another mount changed after base, deleted ones included.
+// checkGlob adds a conflict for each match below directory that another mount changed after base, deleted ones included,
+// and for each such symbolic link that matches the start of one of splits.
 // It returns what is left of remainingSteps. The check is complete only if that is positive.
-func (e *editor) checkGlob(directory string, glob *pathglob.Glob, base uint64, remainingSteps int) int {
+func (e *editor) checkGlob(directory string, glob *pathglob.Glob, splits []pathglob.Split, base uint64, remainingSteps int) int {
 	rows := e.t.openRows(e.workspace)
 	defer rows.close()
 	prefix := manifest.GetPrefix(directory)
@@ -82,6 +109,10 @@ func (e *editor) checkGlob(directory string, glob *pathglob.Glob, base uint64, r
 				}
 				if changed > base {
 					e.addConflict(path, changed)
+				}
+			} else if slices.ContainsFunc(splits, func(split pathglob.Split) bool { return split.Start.Match(path[len(prefix):]) }) {
+				if version, _ := rows.advance(path, newestGeneration); version.getKind() == manifest.Symlink && version.getForeignGeneration(e.mount) > base {
+					e.addConflict(path, version.getForeignGeneration(e.mount))
 				}
 			}
 		}
