@@ -66,7 +66,7 @@ func (s *service) readRevocations(knownIndex uint64) (revocationList, error) {
 func (s *service) refuseRevoked(next http.Handler) http.Handler {
 	denylist := s.replica.client.GetDenylist()
 	guarded := denylist.Wrap(next)
-	formerMembers := s.replica.WrapRevoked(guarded)
+	formerMembers := s.replica.WrapRefusal(guarded)
 	var isLoaded atomic.Bool
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// A crash takes the state back, so a node that has just caught up may not have seen an old revocation yet.

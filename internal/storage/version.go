@@ -77,7 +77,10 @@ func (s *service) refuseOlderBuilds(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if supported := transport.GetSupportedVersion(request); supported < format.NewestStateVersion {
 			if active := s.replica.getGlobal().GetFormatVersion(); supported < active {
-				http.Error(writer, fmt.Sprintf("format version %d is active, and the sender supports only version %d; upgrade it", active, supported), http.StatusForbidden)
+				s.replica.WrapRefusal(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					message := fmt.Sprintf("format version %d is active, and the sender supports only version %d; upgrade it", active, supported)
+					http.Error(writer, message, http.StatusForbidden)
+				})).ServeHTTP(writer, request)
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,4 +36,24 @@ func TestLeaderProtectsAConcurrentlyCreatedDirectoryAtVersion1(t *testing.T) {
 	_, err := os.Stat(filepath.Join(f.Mount(executor, "ws", client.MountOptions{}).Path, "queue"))
 	require.NoError(t, err)
 	require.Equal(t, format.StateVersion1, f.readFormatVersion())
+}
+
+func TestLostMembersOfTheReleaseStopWhenTheyReachASurvivor(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Init(t, testcluster.Config{ExecutorCount: 1, Backend: testcluster.Copy})
+	f, survivor, lost := &fixture{Cluster: cluster, t: t}, cluster.Storage[0], cluster.Storage[1:]
+	for _, n := range lost {
+		n.Argv[0] = testcluster.BuildCommit(t, releaseCommit)
+	}
+	f.StartAll()
+	for _, n := range lost {
+		n.Kill()
+	}
+	testcluster.RunTool(t, f.Binary, "cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory, lost[0].Name, lost[1].Name)
+	survivor.Restart()
+	testcluster.WaitUntil(t, "the survivor raises the format version", func() bool { return strings.Contains(readLog(t, survivor), "which is now active") })
+	for _, n := range lost {
+		n.Start()
+		testcluster.WaitUntil(t, n.Name+" learns of its removal", func() bool { return strings.Contains(readLog(t, n), "this node was removed") })
+	}
 }

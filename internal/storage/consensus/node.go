@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -327,13 +328,18 @@ func (n *Node) Handler() http.Handler {
 	return mux
 }
 
-// WrapRevoked returns the handler for senders whose identity is revoked. It lets a former member learn of its removal, without which
-// members that were declared lost would go on as a second cluster. It acts on no message, and passes every other request to refuse.
-func (n *Node) WrapRevoked(refuse http.Handler) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("POST "+streamPath, n.transport.newStreamHandler(true))
-	mux.Handle("/", refuse)
-	return mux
+// WrapRefusal returns the handler for senders that are revoked or run too old a build. It lets a former member learn of its removal, without
+// which members that were declared lost would go on as a second cluster. It acts on no message, and passes every other request to refuse.
+func (n *Node) WrapRefusal(refuse http.Handler) http.Handler {
+	stream := n.transport.newStreamHandler(true)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		from, _ := strconv.ParseUint(request.Header.Get(headerFrom), 10, 64) // No member has had ID 0.
+		if known := n.known.Load(); request.URL.Path == streamPath && replica.IsRemoved(known, from) {
+			stream.ServeHTTP(writer, request)
+		} else {
+			refuse.ServeHTTP(writer, request)
+		}
+	})
 }
 
 // Status returns the node's current view, without locking.

@@ -247,13 +247,13 @@ func (t *transport) checkPeer(serve func(writer http.ResponseWriter, request *ht
 	}
 }
 
-func (t *transport) newStreamHandler(isRevoked bool) http.Handler {
+func (t *transport) newStreamHandler(isFormerMember bool) http.Handler {
 	return t.checkPeer(func(writer http.ResponseWriter, request *http.Request, from uint64) error {
-		return t.serveStream(writer, request, from, isRevoked)
+		return t.serveStream(writer, request, from, isFormerMember)
 	})
 }
 
-func (t *transport) serveStream(writer http.ResponseWriter, request *http.Request, from uint64, isRevoked bool) error {
+func (t *transport) serveStream(writer http.ResponseWriter, request *http.Request, from uint64, isFormerMember bool) error {
 	n := t.node
 	connection, _, err := http.NewResponseController(writer).Hijack() // the sender waits for the response, so nothing is buffered
 	if err != nil {
@@ -280,7 +280,7 @@ func (t *transport) serveStream(writer http.ResponseWriter, request *http.Reques
 	})
 	group.Go(func() error {
 		reader := bufio.NewReaderSize(connection, 64<<10)
-		envelope := replica.Message{From: from, To: n.config.NodeID, Address: request.Header.Get(headerAddress), IsRevoked: isRevoked}
+		envelope := replica.Message{From: from, To: n.config.NodeID, Address: request.Header.Get(headerAddress), IsFromFormerMember: isFormerMember}
 		for {
 			message, err := readFrame(reader, envelope)
 			if err != nil {
@@ -290,7 +290,7 @@ func (t *transport) serveStream(writer http.ResponseWriter, request *http.Reques
 		}
 	})
 	slog.Debug("a Raft stream ended", "member_id", from, "error", group.Wait())
-	if !isRevoked {
+	if !isFormerMember {
 		n.post(n.lifetime, func() { n.core.SuspectMember(from) })
 	}
 	return nil

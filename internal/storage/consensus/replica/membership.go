@@ -21,8 +21,11 @@ var ErrNotReady = errors.New("the cluster is not ready for this membership chang
 
 func (r *Replica) isLost(id uint64) bool { return slices.Contains(r.known.GetLostIds(), id) }
 
-func (r *Replica) isRemoved(id uint64) bool {
-	return r.isLost(id) || slices.Contains(r.known.GetConfiguration().GetRemovedIds(), id)
+func (r *Replica) isRemoved(id uint64) bool { return IsRemoved(r.known, id) }
+
+// IsRemoved reports whether known has the member with id as removed or as declared lost.
+func IsRemoved(known *pb.KnownConfiguration, id uint64) bool {
+	return slices.Contains(known.GetLostIds(), id) || slices.Contains(known.GetConfiguration().GetRemovedIds(), id)
 }
 
 // ProposeChange appends a membership change and returns its position. To remove the leader, it

@@ -51,12 +51,12 @@ type Options struct {
 // Message travels between members and may be lost, duplicated, delayed or reordered.
 // Exactly one of Raft and Control is set.
 type Message struct {
-	From, To         uint64
-	FromBoot, ToBoot uint64
-	Address          string // of the remote member
-	Raft             *raftpb.Message
-	Control          *pb.ConsensusControl
-	IsRevoked        bool // the sender's identity is revoked
+	From, To           uint64
+	FromBoot, ToBoot   uint64
+	Address            string // of the remote member
+	Raft               *raftpb.Message
+	Control            *pb.ConsensusControl
+	IsFromFormerMember bool // the sender is removed, and may only learn that
 }
 
 // Write is one update of stable storage. The driver makes writes durable in order, each field in the
@@ -164,10 +164,10 @@ func (r *Replica) Tick() {
 
 // Step handles a message from another member.
 func (r *Replica) Step(message Message) {
-	if message.IsRevoked && !r.isRemoved(message.From) || !r.authenticateBoot(message) {
+	if !r.authenticateBoot(message) {
 		return
 	}
-	if message.IsRevoked {
+	if message.IsFromFormerMember {
 		if message.Raft != nil || message.Control.GetPoll() != nil {
 			r.sendReport(message.From, 0) // tells the sender that it is no longer a member
 		}
