@@ -153,6 +153,12 @@ func (n *Node) applyOverride(ctx context.Context, known *pb.KnownConfiguration, 
 		return known, n.discardOverride(fmt.Errorf("data directory %q has no state, so this node is no survivor", n.config.DataDirectory))
 	}
 	lostIDs := slices.Concat(known.GetLostIds(), override.GetKnown().GetLostIds())
+	// An old data directory can list a member that was removed since. Without the lost ones, the entry that removed it may never arrive.
+	for _, member := range applied.GetConfiguration().GetMembership().GetMembers() {
+		if slices.Contains(known.GetConfiguration().GetRemovedIds(), member.GetId()) {
+			lostIDs = append(lostIDs, member.GetId())
+		}
+	}
 	slices.Sort(lostIDs)
 	known = &pb.KnownConfiguration{Configuration: known.GetConfiguration(), LostIds: slices.Compact(lostIDs)}
 	if err := writeKnown(n.config.IdentityDirectory, n.config.NodeID, known); err != nil {
