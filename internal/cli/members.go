@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quillfern/snapws/internal/admin/adminclient"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
@@ -80,7 +81,7 @@ func (a *app) newAdministratorCommand(usage, description, example string,
 		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "%w", err)
 		}
-		storage, err := storageclient.New(self, transport.NewClient(self, identity.Storage))
+		storage, err := adminclient.New(self, transport.NewClient(self, identity.Storage))
 		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "%w", err)
 		}

@@ -56,3 +56,16 @@ func TestOverrideOnADiskFromBeforeAReplacement(t *testing.T) {
 	survivor.Restart()
 	f.waitForMembers(f.Executors[0], f.Storage[:1])
 }
+
+func TestStoppedFounderIdentityReachesTheCurrentMembers(t *testing.T) {
+	f := startFixture(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	founder := f.Storage[0]
+	f.addNode()
+	f.addNode()
+	founder.Stop()
+	testcluster.WaitUntil(t, "a backup with the founder's identity succeeds", func() bool {
+		_, exitCode := f.RunCLI(f.Executors[0], "backup", "create", f.NewDirectory(), "--identity-dir", founder.IdentityDirectory)
+		require.Contains(t, []int{0, 75}, exitCode) // The two others may be electing a leader.
+		return exitCode == 0
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/admin/adminclient"
 	"github.com/quillfern/snapws/internal/admin/objectstore"
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/identity"
@@ -78,7 +79,7 @@ func Create(ctx context.Context, self *identity.Identity, store objectstore.Stor
 	w := &writer{name: newBackupName(), store: store, httpClient: transport.NewClient(self, identity.Storage), writtenSizes: map[string]int64{}}
 	defer w.httpClient.CloseIdleConnections()
 	var err error
-	if w.cluster, err = storageclient.New(self, w.httpClient); err != nil {
+	if w.cluster, err = adminclient.New(self, w.httpClient); err != nil {
 		return Summary{}, err
 	}
 	w.packs = packclient.New(w.httpClient, w.cluster, self.Zone)
