@@ -37,24 +37,24 @@ func TestRevokedLostMembersStopWhenTheyReachASurvivor(t *testing.T) {
 
 func TestOverrideOnADiskFromBeforeAReplacement(t *testing.T) {
 	f := startFixture(t, testcluster.Config{ExecutorCount: 1})
-	survivor, oldDisk := f.Storage[0], f.NewPath()
+	replaced, survivor, other, oldDisk := f.Storage[0], f.Storage[1], f.Storage[2], f.NewPath()
 	f.Create("workspace", "")
 	survivor.Restart() // It has caught up.
 	survivor.Stop()
 	testcluster.RunTool(t, "cp", "-a", survivor.DataDirectory, oldDisk)
 	f.StartAll()
 	joiner, _ := f.addNode()
-	f.changeMembership(survivor, "remove", f.Storage[2].Name)
-	f.Storage[2].Kill()
+	f.changeMembership(survivor, "remove", replaced.Name)
+	replaced.Kill()
 	survivor.Restart() // It knows of the removal.
 	for _, n := range f.Storage {
 		n.Kill()
 	}
 	require.NoError(t, os.RemoveAll(survivor.DataDirectory))
 	require.NoError(t, os.Rename(oldDisk, survivor.DataDirectory))
-	testcluster.RunTool(t, f.Binary, "cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory, f.Storage[1].Name, joiner.Name)
+	testcluster.RunTool(t, f.Binary, "cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory, other.Name, joiner.Name)
 	survivor.Restart()
-	f.waitForMembers(f.Executors[0], f.Storage[:1])
+	f.waitForMembers(f.Executors[0], []*node{survivor})
 }
 
 func TestStoppedFounderIdentityReachesTheCurrentMembers(t *testing.T) {
