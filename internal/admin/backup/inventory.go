@@ -69,11 +69,27 @@ func readRecords(ctx context.Context, store objectstore.Store) (*inventory, erro
 			return nil, err
 		}
 	}
-	// Names hold the time of a clock that may be wrong. Records of the first release have no sequence.
+	assignSequences(content.records)
+	// Names hold the time of a clock that may be wrong.
 	slices.SortStableFunc(content.records, func(a, b *pb.BackupRecord) int {
 		return cmp.Or(cmp.Compare(a.GetSequence(), b.GetSequence()), cmp.Compare(a.GetLogIndex(), b.GetLogIndex()))
 	})
 	return content, nil
+}
+
+// assignSequences gives each record of the first release, which wrote no sequence, the highest one among the records that it follows
+// by both name and log index. That release can write to a location after a later one, during an upgrade. records are sorted by name.
+func assignSequences(records []*pb.BackupRecord) {
+	for index, record := range records {
+		if record.GetSequence() != 0 {
+			continue
+		}
+		for _, earlier := range records[:index] {
+			if earlier.GetLogIndex() <= record.GetLogIndex() {
+				record.Sequence = max(record.Sequence, earlier.GetSequence())
+			}
+		}
+	}
 }
 
 // List returns the names of the complete backups in store, oldest first.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -138,4 +139,19 @@ func TestFlippedVersionOfARecordWithoutAChecksumIsDamage(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), recordKind+"/"+other, newer))
 	_, err = List(t.Context(), store)
 	require.ErrorContains(t, err, "has format version 2")
+}
+
+func TestBackupOfTheFirstReleaseCanFollowALaterReleasesBackup(t *testing.T) {
+	store, err := objectstore.Open(t.TempDir())
+	require.NoError(t, err)
+	var expected []string
+	for index, sequence := range []uint64{0, 1, 0, 2} {
+		expected = append(expected, fmt.Sprintf("2020010%dT000000.000Z-aaaa", index+1))
+		data, err := encodeRecord(&pb.BackupRecord{FormatVersion: formatVersion, Sequence: sequence, LogIndex: uint64(index)})
+		require.NoError(t, err)
+		require.NoError(t, store.Put(t.Context(), recordKind+"/"+expected[index], data))
+	}
+	names, err := List(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, expected, names)
 }
