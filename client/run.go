@@ -189,7 +189,10 @@ func (r *run) lookUpResult(ctx context.Context) error {
 			return nil, nil // With an older executor, only the commit finds the first result.
 		}
 		return response, err
-	}, &pb.LookupCommitRequest{Workspace: r.workspace, RequestKey: r.options.Commit.RequestID, ToFork: r.options.Commit.ToFork})
+	}, &pb.LookupCommitRequest{
+		Workspace: r.workspace, RequestKey: r.options.Commit.RequestID, ToFork: r.options.Commit.ToFork,
+		RequireUnchanged: encodePaths(r.options.Commit.RequireUnchanged), RequireHead: r.options.Commit.RequireHead,
+	})
 	if first.GetGeneration() != 0 {
 		r.result.BaseGeneration, r.result.Generation = first.GetBaseGeneration(), first.GetGeneration()
 		r.result.Changed, r.result.Replayed = !first.GetIsUnchanged(), true

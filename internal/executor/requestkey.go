@@ -11,6 +11,9 @@ import (
 )
 
 func (s *service) LookupCommit(ctx context.Context, request *pb.LookupCommitRequest) (*pb.LookupCommitResponse, error) {
+	if err := normalizePreconditions(request.GetRequireUnchanged()); err != nil {
+		return nil, err
+	}
 	result, err := s.writer.LookupCommit(ctx, request)
 	info := result.GetGeneration()
 	return &pb.LookupCommitResponse{

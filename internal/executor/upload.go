@@ -80,7 +80,7 @@ func (s *service) CreateFromTar(ctx context.Context, stream *connect.ClientStrea
 	}
 	defer files.Close()
 	create := &pb.CreateWorkspace{Name: request.GetWorkspace(), Author: s.getAuthor(ctx)}
-	return s.writer.Import(ctx, create, request.GetRequestKey(), func(context.Context) (*snapshot.Capture, error) {
+	return s.writer.Import(ctx, create, request.GetRequestKey(), "archive", func(context.Context) (*snapshot.Capture, error) {
 		capture, err := files.ReadTar(input)
 		if err == nil {
 			_, err = io.Copy(io.Discard, input) // A client that has not sent its last message reports that nothing was changed.

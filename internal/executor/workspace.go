@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"slices"
 	"time"
 
@@ -34,7 +35,8 @@ func (s *service) Create(ctx context.Context, request *pb.CreateRequest) (*pb.Cr
 			return nil, err
 		}
 	}
-	return s.writer.Import(ctx, &pb.CreateWorkspace{Name: request.GetWorkspace(), Author: s.getAuthor(ctx)}, request.GetRequestKey(), capture)
+	create := &pb.CreateWorkspace{Name: request.GetWorkspace(), Author: s.getAuthor(ctx)}
+	return s.writer.Import(ctx, create, request.GetRequestKey(), path.Clean(string(request.GetSourceDirectory())), capture)
 }
 
 func validateTTL(ttlNanos int64) error {

@@ -103,6 +103,9 @@ type Command struct {
 	// Since version 2. Says what the user asked for, such as `fork of "a"`, and is recorded with request_key.
 	// A repeat with another description is refused. An empty one matches all.
 	RequestDescription string `protobuf:"bytes,8,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
+	// Since version 3. Digests of the user's arguments, which are recorded with request_key unless there are over 256.
+	// A repeat is refused if it has one that the first request lacked, unless that recorded none.
+	RequestArguments []uint64 `protobuf:"fixed64,90,rep,packed,name=request_arguments,json=requestArguments,proto3" json:"request_arguments,omitempty"`
 	// The leader sets the next four fields.
 	// The sender's certificate name. Each executor has one session.
 	Session    string `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
@@ -201,6 +204,13 @@ func (x *Command) GetRequestDescription() string {
 		return x.RequestDescription
 	}
 	return ""
+}
+
+func (x *Command) GetRequestArguments() []uint64 {
+	if x != nil {
+		return x.RequestArguments
+	}
+	return nil
 }
 
 func (x *Command) GetSession() string {
@@ -671,6 +681,8 @@ type Result struct {
 	DigestKey []byte `protobuf:"bytes,11,opt,name=digest_key,json=digestKey,proto3" json:"digest_key,omitempty"`
 	// Since version 2. The request_description of the command that used the request_key first.
 	RequestDescription string `protobuf:"bytes,12,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
+	// Since version 3. Its request_arguments.
+	RequestArguments []uint64 `protobuf:"fixed64,90,rep,packed,name=request_arguments,json=requestArguments,proto3" json:"request_arguments,omitempty"`
 	// Since version 2. What an accepted Commit did not write as it was sent.
 	Omissions *Omissions `protobuf:"bytes,20,opt,name=omissions,proto3" json:"omissions,omitempty"`
 	// Since version 2. The checkpoint that was created or deleted.
@@ -791,6 +803,13 @@ func (x *Result) GetRequestDescription() string {
 		return x.RequestDescription
 	}
 	return ""
+}
+
+func (x *Result) GetRequestArguments() []uint64 {
+	if x != nil {
+		return x.RequestArguments
+	}
+	return nil
 }
 
 func (x *Result) GetOmissions() *Omissions {
@@ -2790,14 +2809,15 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\x94\x10\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\xc1\x10\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
 	"\fissued_clock\x18\x02 \x01(\x03R\vissuedClock\x12\x1f\n" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12/\n" +
-	"\x13request_description\x18\b \x01(\tR\x12requestDescription\x12\x18\n" +
+	"\x13request_description\x18\b \x01(\tR\x12requestDescription\x12+\n" +
+	"\x11request_arguments\x18Z \x03(\x06R\x10requestArguments\x12\x18\n" +
 	"\asession\x18\x04 \x01(\tR\asession\x12 \n" +
 	"\fwall_time_ns\x18\x05 \x01(\x03R\n" +
 	"wallTimeNs\x12\x1d\n" +
@@ -2836,7 +2856,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0frevoke_identity\x18l \x01(\v2\x19.snapws.v1.RevokeIdentityH\x00R\x0erevokeIdentity\x12;\n" +
 	"\ffinish_purge\x18x \x01(\v2\x16.snapws.v1.FinishPurgeH\x00R\vfinishPurge\x12;\n" +
 	"\fdrop_uploads\x18y \x01(\v2\x16.snapws.v1.DropUploadsH\x00R\vdropUploadsB\v\n" +
-	"\toperation\"\xc0\x04\n" +
+	"\toperation\"\xed\x04\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -2855,7 +2875,8 @@ const file_command_proto_rawDesc = "" +
 	" \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"digest_key\x18\v \x01(\fR\tdigestKey\x12/\n" +
-	"\x13request_description\x18\f \x01(\tR\x12requestDescription\x122\n" +
+	"\x13request_description\x18\f \x01(\tR\x12requestDescription\x12+\n" +
+	"\x11request_arguments\x18Z \x03(\x06R\x10requestArguments\x122\n" +
 	"\tomissions\x18\x14 \x01(\v2\x14.snapws.v1.OmissionsR\tomissions\x129\n" +
 	"\n" +
 	"checkpoint\x18\x1e \x01(\v2\x19.snapws.v1.CheckpointInfoR\n" +

@@ -1410,9 +1410,11 @@ type LookupCommitRequest struct {
 	Workspace  string                 `protobuf:"bytes,1,opt,name=workspace,proto3" json:"workspace,omitempty"`
 	RequestKey string                 `protobuf:"bytes,2,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// As in CommitRequest.
-	ToFork        string `protobuf:"bytes,3,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ToFork           string   `protobuf:"bytes,3,opt,name=to_fork,json=toFork,proto3" json:"to_fork,omitempty"`
+	RequireUnchanged [][]byte `protobuf:"bytes,4,rep,name=require_unchanged,json=requireUnchanged,proto3" json:"require_unchanged,omitempty"`
+	RequireHead      bool     `protobuf:"varint,5,opt,name=require_head,json=requireHead,proto3" json:"require_head,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupCommitRequest) Reset() {
@@ -1464,6 +1466,20 @@ func (x *LookupCommitRequest) GetToFork() string {
 		return x.ToFork
 	}
 	return ""
+}
+
+func (x *LookupCommitRequest) GetRequireUnchanged() [][]byte {
+	if x != nil {
+		return x.RequireUnchanged
+	}
+	return nil
+}
+
+func (x *LookupCommitRequest) GetRequireHead() bool {
+	if x != nil {
+		return x.RequireHead
+	}
+	return false
 }
 
 type LookupCommitResponse struct {
@@ -3565,12 +3581,14 @@ const file_executor_proto_rawDesc = "" +
 	"\x18AcknowledgeCommitRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\x12-\n" +
 	"\x12acknowledgement_id\x18\x02 \x01(\tR\x11acknowledgementId\"\x1b\n" +
-	"\x19AcknowledgeCommitResponse\"m\n" +
+	"\x19AcknowledgeCommitResponse\"\xbd\x01\n" +
 	"\x13LookupCommitRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1f\n" +
 	"\vrequest_key\x18\x02 \x01(\tR\n" +
 	"requestKey\x12\x17\n" +
-	"\ato_fork\x18\x03 \x01(\tR\x06toFork\"\x82\x01\n" +
+	"\ato_fork\x18\x03 \x01(\tR\x06toFork\x12+\n" +
+	"\x11require_unchanged\x18\x04 \x03(\fR\x10requireUnchanged\x12!\n" +
+	"\frequire_head\x18\x05 \x01(\bR\vrequireHead\"\x82\x01\n" +
 	"\x14LookupCommitResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -60,3 +60,14 @@ def test_replayed_step_is_saved_only_on_request(client: snapws.Client, workspace
         with pytest.raises(snapws.AlreadyExistsError):
             mount.commit(request_id="step-2")
         assert mount.commit(replayed_changes="save").skipped == []
+
+
+def test_repeated_run_with_another_precondition_is_refused(client: snapws.Client, workspace: str) -> None:
+    def write_file(mount: snapws.MountInfo) -> None:
+        (mount.path / "a").write_text("1")
+
+    for is_repeat in (False, True):
+        result = client.run(workspace, write_file, commit={"request_id": "job", "require_unchanged": ["input"]})
+        assert result.replayed == is_repeat
+    with pytest.raises(snapws.InvalidArgumentError, match="precondition"):
+        client.run(workspace, write_file, commit={"request_id": "job", "require_unchanged": ["other"]})

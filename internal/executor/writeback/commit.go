@@ -226,7 +226,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 		return nil, err
 	}
 	command := c.storage.NewCommand()
-	command.RequestKey = c.request.GetRequestKey()
+	command.RequestKey, command.RequestArguments = c.request.GetRequestKey(), c.listRequestArguments(c.request)
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
 		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: c.preconditions,
 		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
@@ -282,7 +282,7 @@ func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
 func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
 	key, response := c.request.GetRequestKey(), c.newResponse(p)
 	if key != "" && !c.record.GetReadOnly() {
-		earlier, err := c.claimRequestKey(ctx, key, response.GetGeneration())
+		earlier, err := c.claimRequestKey(ctx, c.request, response.GetGeneration())
 		if err != nil {
 			return nil, c.explainRefusal(err)
 		} else if earlier != nil {

@@ -56,6 +56,8 @@ type CommitState struct {
 	// isTransient is set for a put, which has no mount to recover, and so stores nothing.
 	isTransient        bool
 	requestDescription string
+	// putPath is the path of a put.
+	putPath string
 	// isRequestUnstored says that the stored state has no open request, and otherwise equals state.
 	isRequestUnstored bool
 	// isRebasingLive is set while a live rebase is planned.

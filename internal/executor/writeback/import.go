@@ -15,8 +15,10 @@ import (
 )
 
 // Import creates a workspace. create lacks the ID and the payload. With a nil captureContent the workspace is empty.
-func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, requestKey string, captureContent CaptureFunc) (*pb.CreateResponse, error) {
+// source identifies the origin of the content, which a repeat with the same requestKey must share.
+func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, requestKey, source string, captureContent CaptureFunc) (*pb.CreateResponse, error) {
 	command := newCreateCommand(create, requestKey, createDescription)
+	command.RequestArguments = digestArguments("source " + source)
 	var response *pb.CreateResponse
 	submit := func() (isPending bool, _ error) {
 		result, err := w.storage.Submit(ctx, command)

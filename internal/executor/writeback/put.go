@@ -50,7 +50,7 @@ func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, p
 		return nil, err
 	}
 	defer l.Close()
-	l.isTransient, l.requestDescription = true, describePut(request)
+	l.isTransient, l.requestDescription, l.putPath = true, describePut(request), put.File.Path
 	l.SetBase(storedBase{l, put.Base})
 	capture := snapshot.NewCapture(tree, nil, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 		if put.Spool.HasChunk(entry.Chunks[index]) {

@@ -111,6 +111,9 @@ func (l *CommitState) reportOutcome(request *pb.CommitRequest, recoveryErr error
 	case key != "" && key != outcome.GetRequestKey(), isAnotherRequest(request, first):
 		err := newEarlierRequestError("whose result no caller had received")
 		return Answer{nil, addEarlierOutcome(err, outcome), true}, endsCall
+	case key != "" && outcome.GetPreconditions() != nil && !hasPreconditionsOf(outcome.GetPreconditions(), request):
+		err := apierror.New(apierror.InvalidArgument, "request ID %q was used for a commit with other preconditions", key)
+		return Answer{Err: addEarlierOutcome(err, outcome)}, true
 	case key != "":
 		response.Replayed = true
 	case endsCall:
@@ -134,8 +137,12 @@ func (l *CommitState) findOwnResponse(ctx context.Context, request *pb.CommitReq
 		return nil, err
 	}
 	response.Replayed = true
-	first, err := l.lookUpRequest(ctx, newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription))
+	lookup := newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)
+	lookup.RequestArguments = l.listRequestArguments(request)
+	first, err := l.lookUpRequest(ctx, lookup)
 	switch {
+	case first != nil && apierror.HasCode(err, apierror.InvalidArgument):
+		return nil, err
 	case first == nil && err != nil:
 		return nil, l.newUnknownError(err)
 	case first == nil && !response.GetChanged() && (l.record.GetReadOnly() || !l.storage.IsActive(format.StateVersion2)):

@@ -3,10 +3,13 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -34,6 +37,41 @@ func DescribeFork(fork *pb.ForkWorkspace) string {
 	return fmt.Sprintf("fork of %q at generation %d", fork.GetSource(), fork.GetGeneration())
 }
 
+// digestArguments returns the request_arguments of a command. Like the descriptions, they are a stored format.
+func digestArguments(arguments ...string) []uint64 {
+	arguments = slices.Compact(slices.Sorted(slices.Values(arguments)))
+	if len(arguments) >= format.MaxRequestArguments {
+		arguments = []string{fmt.Sprintf("%q", arguments)}
+	}
+	digests := []uint64{0} // It tells a request without arguments from one that recorded none.
+	for _, argument := range arguments {
+		hash := chunk.ComputeHash([]byte(argument))
+		digests = append(digests, binary.BigEndian.Uint64(hash[:]))
+	}
+	return digests
+}
+
+// listRequestArguments returns the request_arguments of a commit or a put, which only one with a key has.
+func (l *CommitState) listRequestArguments(request *pb.CommitRequest) []uint64 {
+	if request.GetRequestKey() == "" {
+		return nil
+	} else if l.putPath != "" {
+		return digestArguments("path " + l.putPath)
+	}
+	return digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead())
+}
+
+func digestPreconditions(requireUnchanged [][]byte, requireHead bool) []uint64 {
+	var arguments []string
+	for _, path := range requireUnchanged {
+		arguments = append(arguments, "require-unchanged "+string(path))
+	}
+	if requireHead {
+		arguments = append(arguments, "require-head")
+	}
+	return digestArguments(arguments...)
+}
+
 func newCommitLookup(workspaceID []byte, requestKey, description string) *pb.Command {
 	return &pb.Command{RequestKey: requestKey, RequestDescription: description, Operation: &pb.Command_Commit{Commit: &pb.Commit{WorkspaceId: workspaceID}}}
 }
@@ -42,16 +80,17 @@ func newCreateCommand(create *pb.CreateWorkspace, requestKey, description string
 	return &pb.Command{RequestKey: requestKey, RequestDescription: description, Operation: &pb.Command_CreateWorkspace{CreateWorkspace: create}}
 }
 
-// claimRequestKey records key for a commit that has nothing to write, so that a repeated run does not execute again.
+// claimRequestKey records the key of a commit that has nothing to write, so that a repeated run does not execute again.
 // It returns the result of an earlier commit with that key, or nil. Before version 2 it only looks for that.
-func (l *CommitState) claimRequestKey(ctx context.Context, key string, generation uint64) (*pb.Result, error) {
+func (l *CommitState) claimRequestKey(ctx context.Context, request *pb.CommitRequest, generation uint64) (*pb.Result, error) {
+	key := request.GetRequestKey()
 	lookup := newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)
 	if l.storage.RequireVersion(ctx, format.StateVersion2, "recording a commit without changes") != nil {
 		return l.lookUpRequest(ctx, lookup)
 	}
 	command := l.storage.NewCommand()
 	command.RequestKey, command.RequestDescription, command.Operation = key, l.requestDescription, lookup.Operation
-	command.GetCommit().UnchangedGeneration = generation
+	command.RequestArguments, command.GetCommit().UnchangedGeneration = l.listRequestArguments(request), generation
 	response, err := l.storage.Propose(ctx, &pb.ProposeRequest{Command: command})
 	result := response.GetResult()
 	if err = cmp.Or(apierror.FromProto(result.GetError()), err); err != nil || !result.GetReplayed() {
@@ -71,6 +110,7 @@ func (w *Writer) LookupCommit(ctx context.Context, request *pb.LookupCommitReque
 			return nil, err
 		}
 		command = newCommitLookup(workspace.GetId(), request.GetRequestKey(), commitDescription)
+		command.RequestArguments = digestPreconditions(request.GetRequireUnchanged(), request.GetRequireHead())
 	}
 	return w.lookUpRequest(ctx, command)
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -61,6 +63,10 @@ func (s *store) checkRepeat(command *pb.Command, first *pb.Result, isOwnScope bo
 	if !isOwnScope {
 		return apierror.New(apierror.InvalidArgument, "request ID %q was used for another operation on this workspace", command.RequestKey)
 	}
+	isNew := func(argument uint64) bool { return !slices.Contains(first.RequestArguments, argument) }
+	if len(first.RequestArguments) > 0 && slices.ContainsFunc(command.RequestArguments, isNew) {
+		return apierror.New(apierror.InvalidArgument, "request ID %q was used for a %s with another source, path or precondition", command.RequestKey, firstDescription)
+	}
 	if info := first.Workspace; info != nil {
 		if workspace := s.getWorkspace(info.Id); workspace.GetName() != info.Name || workspace.GetStatus() != statusLive {
 			return apierror.New(apierror.NotFound, "request ID %q gave generation %d of workspace %q, which has been deleted since",
@@ -79,6 +85,9 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 	if t.isActive(format.StateVersion2) {
 		result = proto.CloneOf(result)
 		result.RequestDescription = r.RequestDescription
+	}
+	if t.isActive(format.StateVersion3) && len(r.RequestArguments) <= format.MaxRequestArguments {
+		result.RequestArguments = r.RequestArguments
 	}
 	t.set(keys[0], t.encodeResult(result))
 	t.startTimer(timerRequestKey, t.global.Clock, keys[0], nil)

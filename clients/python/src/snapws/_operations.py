@@ -436,14 +436,20 @@ def _decode_commit(response: Message) -> results.CommitResult:
     )
 
 
-def look_up_run(workspace: str, request_id: str, to_fork: str) -> Operation[results.RunResult | None]:
+def look_up_run(
+    workspace: str, request_id: str, to_fork: str, require_unchanged: Iterable[StrPath], require_head: bool
+) -> Operation[results.RunResult | None]:
     """Return the result of a run whose request_id an earlier commit has used, else None."""
+    request = {"workspace": workspace, "requestKey": request_id, "toFork": to_fork}
     try:
-        response = yield Call("LookupCommit", {"workspace": workspace, "requestKey": request_id, "toFork": to_fork})
+        response = yield Call("LookupCommit", request)
     except UnimplementedCallError:
         return None  # With an older executor, only the commit finds the first result.
     if not (generation := _get_generation(response)):
         return None
+    if (required_paths := _encode_paths(require_unchanged)) or require_head:
+        # They are sent only for a repeat, because an executor of the previous release refuses these fields.
+        yield Call("LookupCommit", {**request, "requireUnchanged": required_paths, "requireHead": require_head})
     changed = not response.get("isUnchanged", False)
     return results.RunResult(int(response.get("baseGeneration", 0)), generation, changed, 0, 0, [], None, replayed=True)
 

@@ -71,7 +71,8 @@ def run(
             "a rerun needs the newest snapshot, so retries excludes a generation and a checkpoint"
         )
     if commit and (request_id := commit.get("request_id")) and not (mount and mount.get("read_only")):
-        first = yield from operations.look_up_run(workspace, request_id, commit.get("to_fork", ""))
+        preconditions = commit.get("require_unchanged", ()), commit.get("require_head", False)
+        first = yield from operations.look_up_run(workspace, request_id, commit.get("to_fork", ""), *preconditions)
         if first:
             return first
     commit = (commit or CommitOptions()).copy()
