@@ -2,17 +2,13 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// acknowledgeTimeout bounds acknowledgeCommit, which must also work for an answer that arrived just before the caller's deadline.
-const acknowledgeTimeout = 5 * time.Second
-
-// acknowledgeCommit tells the executor that the answer to request has arrived.
+// acknowledgeCommit tells the executor that the answer to request has arrived, also just before the caller's deadline.
 func (c *Client) acknowledgeCommit(ctx context.Context, request *pb.CommitRequest) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), acknowledgeTimeout)
+	ctx, cancel := withCleanupTimeout(ctx)
 	defer cancel()
 	_, err := mutate(ctx, c, c.service.AcknowledgeCommit,
 		&pb.AcknowledgeCommitRequest{Directory: request.GetDirectory(), AcknowledgementId: request.GetAcknowledgementId()})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quillfern/snapws/internal/platform/holdlock"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -19,8 +20,6 @@ const (
 	renewalsPerTTL     = 4
 	minRenewalInterval = 10 * time.Millisecond
 	maxRenewalInterval = time.Minute
-	// cleanupTimeout bounds each call that cleans up after the caller's context has ended.
-	cleanupTimeout = 5 * time.Second
 )
 
 // Expiry says what becomes of a mount's changes when its TTL has passed.
@@ -49,6 +48,8 @@ func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, option
 	if err := options.addLifetime(request); err != nil {
 		return nil, err
 	}
+	ctx, stopDetector := c.withStallDetector(ctx)
+	defer stopDetector()
 	cancellation := &pb.CancelMountRequest{Directory: request.GetDirectory()}
 	info, err := mutate(ctx, c, func(ctx context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
 		cancellation.RequestId = ctx.Value(exchangeKey{}).(*exchange).requestID
@@ -61,7 +62,7 @@ func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, option
 	if !isAbandoned && !isIgnored {
 		return info, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	ctx, cancel := withCleanupTimeout(ctx)
 	defer cancel()
 	directory := string(request.GetDirectory())
 	if isIgnored {
@@ -86,13 +87,6 @@ func nameKeptMount(err error, path string) error {
 	return named
 }
 
-// withGracePeriod returns a context that ends cleanupTimeout after ctx does, or after now if that is later.
-func withGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) {
-	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(cleanupTimeout, cancel) })
-	return extended, func() { stop(); cancel() }
-}
-
 // Renew restarts the TTL of the mount at directory.
 func (c *Client) Renew(ctx context.Context, directory string) (Mount, error) {
 	return c.renew(ctx, directory, nil)
@@ -113,11 +107,12 @@ func (c *Client) renew(ctx context.Context, directory string, ttlNanos *int64) (
 }
 
 // KeepRenewed renews mount in the background, also across restarts of the executor, until stop is called or the mount has ended.
+// It follows changes of the TTL, and keeps a mount without one from Cleanup.
 func (c *Client) KeepRenewed(mount Mount) (stop func()) {
-	if mount.TTLSeconds == 0 {
-		return func() {}
+	release, err := holdlock.Acquire(mount.Path)
+	if err != nil {
+		release = func() {} // This process does not see the mount's parent, or cannot read it.
 	}
-	interval := min(max(time.Duration(mount.TTLSeconds*float64(time.Second))/renewalsPerTTL, minRenewalInterval), maxRenewalInterval)
 	ctx, cancel := context.WithCancel(context.Background())
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
@@ -125,15 +120,24 @@ func (c *Client) KeepRenewed(mount Mount) (stop func()) {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(interval):
+			case <-time.After(getRenewalInterval(mount)):
 			}
 			// After any other failure the executor is not accepting renewals, so the TTL is not running.
-			if _, err := c.Renew(ctx, mount.Path); errors.Is(err, ErrNotFound) {
+			if renewed, err := c.Renew(ctx, mount.Path); err == nil {
+				mount.TTLSeconds = renewed.TTLSeconds
+			} else if errors.Is(err, ErrNotFound) {
 				return
 			}
 		}
 	})
-	return func() { cancel(); renewer.Wait() }
+	return sync.OnceFunc(func() { cancel(); renewer.Wait(); release() })
+}
+
+func getRenewalInterval(mount Mount) time.Duration {
+	if mount.TTLSeconds == 0 {
+		return maxRenewalInterval
+	}
+	return min(max(time.Duration(mount.TTLSeconds*float64(time.Second))/renewalsPerTTL, minRenewalInterval), maxRenewalInterval)
 }
 
 // CleanupOptions selects the mounts that Cleanup removes.
@@ -166,7 +170,7 @@ type CleanupResult struct {
 	UnreportedCommits []UnreportedCommit `json:"unreported_commits,omitempty"`
 }
 
-// Cleanup unmounts the selected mounts. It keeps each that is in use, has unsaved changes, or was mounted or renewed within its TTL.
+// Cleanup unmounts the selected mounts. It keeps each that is in use, belongs to a live Run, has unsaved changes, or was mounted or renewed within its TTL.
 // Without Discard it also keeps one whose applied commit no caller knows of.
 func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupResult, error) {
 	result := CleanupResult{Unmounted: []string{}, Kept: []KeptMount{}}

@@ -302,7 +302,10 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 	}
 	response, err := mutate(ctx, c, call, request)
 	if response.GetNeedsAcknowledgement() {
-		_ = c.acknowledgeCommit(ctx, request) // The commit is saved in any case. After a failure, the next one reports it again.
+		if c.acknowledgeCommit(ctx, request) != nil {
+			// The commit is saved in any case. If this fails too, the next one reports it again.
+			_ = requestrecord.WriteAcknowledgement(string(path), response)
+		}
 	} else if failure, _ := errors.AsType[*Error](err); failure != nil && failure.needsAcknowledgement {
 		if acknowledgeErr := c.acknowledgeCommit(ctx, request); acknowledgeErr != nil {
 			// A later commit could still execute under this request's options, so the refusal is not final.

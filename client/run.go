@@ -121,6 +121,8 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 		return result, err
 	}
 	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = scratchDirectory, "", ""
+	ctx, stopDetector := c.withStallDetector(ctx)
+	defer stopDetector()
 	r := &run{client: c, workspace: workspace, options: options, result: result}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
@@ -157,8 +159,9 @@ type run struct {
 	workspace string
 	options   RunOptions
 	result    RunResult
-	// stopRenewals has an element for each mount with a TTL.
+	// stopRenewals has an element for each mount.
 	stopRenewals []func()
+	hasTTL       bool
 	// leftPaths are the mounts beside KeptPath that could not be removed. The run's error names them, and they keep their TTL.
 	leftPaths []string
 }
@@ -310,7 +313,9 @@ func (r *run) finish(ctx context.Context, path string, saved bool) {
 	if path == "" {
 		return
 	}
-	err := r.unmount(ctx, path, UnmountOptions{Discard: r.result.Replayed && r.options.Commit.RequestID != ""})
+	// The changes of a read-only mount are those of its checkpoint, which stays.
+	isCopy := r.options.Mount.ReadOnly && r.options.Mount.Checkpoint != ""
+	err := r.unmount(ctx, path, UnmountOptions{Discard: isCopy || r.result.Replayed && r.options.Commit.RequestID != ""})
 	switch {
 	case err == nil && saved:
 		r.discardKeptMount(ctx)

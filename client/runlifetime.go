@@ -14,9 +14,7 @@ func (o *MountOptions) applyRunDefaults() {
 
 // startRenewal renews mount until the run ends.
 func (r *run) startRenewal(mount Mount) {
-	if mount.TTLSeconds > 0 {
-		r.stopRenewals = append(r.stopRenewals, r.client.KeepRenewed(mount))
-	}
+	r.stopRenewals, r.hasTTL = append(r.stopRenewals, r.client.KeepRenewed(mount)), mount.TTLSeconds > 0
 }
 
 // recoverCanceledCommit returns the result of a commit whose context ended, if the mount has no change left to save. Otherwise it returns err.
@@ -49,8 +47,8 @@ func (r *run) end(ctx context.Context, err error) error {
 	if r.result.KeptPath == "" {
 		return err
 	}
-	if len(r.stopRenewals) > 0 {
-		renewContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	if r.hasTTL {
+		renewContext, cancel := withCleanupTimeout(ctx)
 		defer cancel()
 		_, _ = r.client.SetTTL(renewContext, r.result.KeptPath, 0) // After a failure the TTL ends the mount, as if this process had died.
 	}

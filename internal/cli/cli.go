@@ -20,20 +20,27 @@ type app struct {
 	json    bool
 	socket  string
 	timeout time.Duration
+	// cancelTimeout is nil without --timeout, which also bounds the report of an error.
+	cancelTimeout context.CancelFunc
 	// accepted is set once the command line has been parsed. Any error before that is a usage error.
 	accepted bool
 	progress progressBar
+	// stdout and stderr take results and errors.
+	stdout, stderr boundedOutput
 }
 
 // Main runs the command in os.Args, and returns its exit code.
 func Main() int {
 	runner.RunHelper()
-	a := &app{}
+	a := &app{stdout: boundedOutput{file: os.Stdout}, stderr: boundedOutput{file: os.Stderr}}
 	// Installing signal handlers starts three threads, which takes as long as building the commands.
 	signalContext := make(chan context.Context)
 	go func() { signalContext <- newSignalContext() }()
 	root := a.newRootCommand()
 	command, err := root.ExecuteContextC(<-signalContext)
+	if a.cancelTimeout != nil {
+		defer a.cancelTimeout()
+	}
 	if err == nil {
 		return 0
 	}
@@ -151,10 +158,9 @@ func (a *app) newCommand(usage, description, example string, run func(ctx contex
 			a.accepted = true
 			ctx := command.Context()
 			if a.timeout > 0 {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithTimeout(ctx, a.timeout)
-				defer cancel()
+				ctx, a.cancelTimeout = context.WithTimeout(ctx, a.timeout)
 			}
+			a.stdout.ctx, a.stderr.ctx = ctx, ctx
 			return run(ctx, arguments)
 		},
 	}

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -50,7 +48,7 @@ func (a *app) newNodeCommand(name, description, example, defaultListenAddress st
 		if *settings.dataDirectory == "" || *settings.identityDirectory == "" && !command.Flags().Changed("cert-file") {
 			return newUsageError("--data-dir and --identity-dir are required")
 		}
-		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The node outlives the reader of its log.
+		catchBrokenPipe() // A node outlives the reader of its log.
 		options := &slog.HandlerOptions{Level: logLevel}
 		var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 		if logFormat == "json" {

@@ -21,6 +21,7 @@ and then give the executor --external-device-server. It ignores SIGTERM. Without
 exits once no executor is connected and no mount needs it.`,
 		"snapws device-server --persistent /var/lib/snapws/executor",
 		func(ctx context.Context, arguments []string) error {
+			catchBrokenPipe()
 			signal.Ignore(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
 			if err := executor.ServeDevices(ctx, arguments[0]); err != nil || !isPersistent {
 				return err

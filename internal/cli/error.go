@@ -80,16 +80,16 @@ func (a *app) reportError(command *cobra.Command, err error) int {
 			_ = decoder.Decode(&fields)
 		}
 		fields["error"] = report
-		if writeJSON(os.Stdout, fields) == nil {
+		if writeJSON(&a.stdout, fields) == nil {
 			return getExitCode(report.Code)
 		}
 	}
 	lines := strings.Split(report.Message, "\n")
 	lines[0] = fmt.Sprintf("snapws: %s: %s", report.Code, lines[0])
 	for _, line := range lines {
-		fmt.Fprintln(os.Stderr, escapeText(line))
+		fmt.Fprintln(&a.stderr, escapeText(line))
 	}
-	fmt.Fprint(os.Stderr, getAdvice(command, report.Code))
+	fmt.Fprint(&a.stderr, getAdvice(command, report.Code))
 	return getExitCode(report.Code)
 }
 

@@ -4,11 +4,9 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"os"
-	"os/signal"
+	"io"
 	"strconv"
 	"strings"
-	"syscall"
 	"text/tabwriter"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -19,21 +17,21 @@ import (
 // printResult prints value with --json, and otherwise calls printText.
 func (a *app) printResult(value any, printText func(out *textWriter)) error {
 	a.progress.clear()
-	return a.writeResult(os.Stdout, value, printText)
+	return a.writeResult(&a.stdout, value, printText)
 }
 
 // printApplied is printResult for a command that has changed something. Every exit code except 0 would deny that,
 // so after a write error it prints the result on standard error, and returns nil.
 func (a *app) printApplied(value any, printText func(out *textWriter)) error {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // A write to a closed pipe then returns EPIPE.
+	catchBrokenPipe()
 	if err := a.printResult(value, printText); err != nil {
-		fmt.Fprintf(os.Stderr, "snapws: the command was applied, and its result follows, because standard output failed: %v\n", err)
-		_ = a.writeResult(os.Stderr, value, printText) // The exit code is all that is left.
+		fmt.Fprintf(&a.stderr, "snapws: the command was applied, and its result follows, because standard output failed: %v\n", err)
+		_ = a.writeResult(&a.stderr, value, printText) // The exit code is all that is left.
 	}
 	return nil
 }
 
-func (a *app) writeResult(file *os.File, value any, printText func(out *textWriter)) error {
+func (a *app) writeResult(file io.Writer, value any, printText func(out *textWriter)) error {
 	if a.json {
 		return writeJSON(file, value)
 	}
@@ -101,7 +99,7 @@ func formatPath(path string) string {
 	return path
 }
 
-func writeJSON(file *os.File, value any) error {
+func writeJSON(file io.Writer, value any) error {
 	data, err := encodeJSON(value)
 	if err == nil {
 		_, err = file.Write(data)

@@ -111,6 +111,7 @@ snapws run notes --at /workspace --owner 1000:1000 --retries 3 -- ./agent`,
 func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, workspace string, options client.RunOptions, spec runner.Spec) error {
 	// A second signal must not end this process, which would leave the command's descendants running in a mount that no result names.
 	notifyTermination()
+	catchBrokenPipe() // The command's reader can be gone when the run reports that it committed.
 	var report runReport
 	var err error
 	report.RunResult, err = executor.Run(ctx, workspace, options, func(ctx context.Context, mount client.Mount) error {
@@ -159,17 +160,17 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	}
 	// Standard output belongs to the command.
 	for _, skipped := range report.Skipped {
-		fmt.Fprintf(os.Stderr, "snapws: skipped %s (%s)\n", formatPath(skipped.Path), escapeText(skipped.Reason))
+		fmt.Fprintf(&a.stderr, "snapws: skipped %s (%s)\n", formatPath(skipped.Path), escapeText(skipped.Reason))
 	}
 	if report.KeptPath != "" {
-		fmt.Fprintf(os.Stderr, "snapws: the mount is kept at %s\n", formatPath(report.KeptPath))
+		fmt.Fprintf(&a.stderr, "snapws: the mount is kept at %s\n", formatPath(report.KeptPath))
 	}
 	if err == nil && report.Replayed && !report.Changed {
-		fmt.Fprintf(os.Stderr, "snapws: an earlier request with this ID changed nothing in %s\n", escapeText(workspace))
+		fmt.Fprintf(&a.stderr, "snapws: an earlier request with this ID changed nothing in %s\n", escapeText(workspace))
 	} else if err == nil && report.Replayed {
-		fmt.Fprintf(os.Stderr, "snapws: an earlier request with this ID committed generation %d of %s\n", report.Generation, escapeText(workspace))
+		fmt.Fprintf(&a.stderr, "snapws: an earlier request with this ID committed generation %d of %s\n", report.Generation, escapeText(workspace))
 	} else if err == nil && report.Changed {
-		fmt.Fprintf(os.Stderr, "snapws: committed generation %d of %s\n", report.Generation, escapeText(workspace))
+		fmt.Fprintf(&a.stderr, "snapws: committed generation %d of %s\n", report.Generation, escapeText(workspace))
 	}
 	return err
 }

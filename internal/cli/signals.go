@@ -26,6 +26,9 @@ func notifyTermination() chan os.Signal {
 	return signals
 }
 
+// catchBrokenPipe makes a write to a closed standard output or error return EPIPE. Children do not inherit that, unlike an ignored signal.
+func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 // newSignalContext returns a context that the first termination signal cancels. A second one ends the process, unless another channel takes it.
 func newSignalContext() context.Context {
 	ctx, cancel := context.WithCancelCause(context.Background())

@@ -3,8 +3,6 @@ package cli
 import (
 	"context"
 	"time"
-
-	"github.com/quillfern/snapws/internal/apierror"
 )
 
 // blockedOutputTimeout is how long a stream may take to notice the end of its context.
@@ -24,6 +22,6 @@ func (a *app) runStream(ctx context.Context, write func() error) error {
 		return err
 	case <-time.After(blockedOutputTimeout):
 		a.json = false // The error would wait for standard output too.
-		return apierror.New(apierror.Unavailable, "the output is incomplete, because its reader stopped reading: %w", context.Cause(ctx))
+		return newBlockedOutputError(ctx)
 	}
 }

@@ -74,6 +74,9 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	if m.isRemoved {
 		return nil, recoveryErr
 	}
+	if recoveryErr == nil && m.checkReported() != nil {
+		recoveryErr = m.checkInPlace() // A repeat gets its result although nothing can be captured.
+	}
 	answer := m.commitState.AnswerCommit(ctx, request, recoveryErr, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
 		if recoveryErr != nil {
 			return nil, recoveryErr
@@ -118,6 +121,9 @@ func (m *mount) isUnchanged(ctx context.Context, captureMount writeback.CaptureF
 }
 
 func (s *service) CommitPaths(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	if len(request.GetPaths()) == 0 {
+		return nil, apierror.New(apierror.InvalidArgument, "paths is empty; call Commit to save every change")
+	}
 	return s.Commit(ctx, request)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/holdlock"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -23,6 +24,8 @@ const (
 	expiryRetryInterval = 3 * time.Second
 	// expiryResolveTimeout bounds how long an attempt holds a mount while storage does not answer about its pending commit.
 	expiryResolveTimeout = 5 * time.Second
+	// ttlChangeDelay is twice the longest interval between a client's renewals.
+	ttlChangeDelay = 2 * time.Minute
 )
 
 // A servingClock measures the time for which this process has accepted renewals. It stands still until the first tick, and while the process is paused.
@@ -52,6 +55,8 @@ func (c *servingClock) read(isTick bool) time.Duration {
 type expiry struct {
 	renewedClock atomic.Int64
 	isUnmounting atomic.Bool
+	// heldUntilClock is when every live holder has learned of the last change of the TTL.
+	heldUntilClock atomic.Int64
 	// blockReason says why the last attempt left the mount in place.
 	blockReason atomic.Pointer[string]
 	// dueClock is when the next attempt may start. isRunning is set during one.
@@ -69,7 +74,12 @@ func (s *service) renewMount(m *mount) {
 }
 
 func (s *service) isExpired(e *expiry, record *pb.LocalMount) bool {
-	return e != nil && record.GetTtlNs() > 0 && int64(s.mounts.clock.read(false))-e.renewedClock.Load() > record.GetTtlNs()
+	clock := int64(s.mounts.clock.read(false))
+	if e == nil || record.GetTtlNs() <= 0 || clock-e.renewedClock.Load() <= record.GetTtlNs() {
+		return false
+	}
+	// A holder renews at the interval of the old TTL until its next renewal.
+	return clock >= e.heldUntilClock.Load() || !holdlock.IsHeld(string(record.GetDirectory()))
 }
 
 // describeExpiry returns the problem of a mount whose TTL has passed, or "".
@@ -84,8 +94,11 @@ func (s *service) describeExpiry(status *mountStatus) string {
 	return problem + ", and is being unmounted"
 }
 
-// checkNotRenewed refuses the cleanup of an acquired mount whose TTL has not passed.
+// checkNotRenewed refuses the cleanup of an acquired mount whose TTL has not passed, or that a live run holds in place of a TTL.
 func (s *service) checkNotRenewed(m *mount) error {
+	if m.record.GetTtlNs() == 0 && holdlock.IsHeld(m.directory) {
+		return apierror.New(apierror.Busy, "%q belongs to a run that has not ended", m.directory)
+	}
 	if m.record.GetTtlNs() > 0 && !s.isExpired(&m.expiry, m.record) {
 		return apierror.New(apierror.Busy, "%q was mounted or renewed within its TTL of %v", m.directory, time.Duration(m.record.GetTtlNs()))
 	}
@@ -111,6 +124,7 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 	}
 	defer m.release()
 	if s.renewMount(m); request.TtlNs != nil && request.GetTtlNs() != m.record.GetTtlNs() {
+		m.expiry.heldUntilClock.Store(int64(s.mounts.clock.read(false) + ttlChangeDelay))
 		for _, i := range m.listInstances() {
 			record := proto.CloneOf(i.record)
 			record.TtlNs = request.GetTtlNs()

@@ -306,6 +306,9 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := m.commitState.WithdrawPending(callerContext); err != nil { // It can wait for a whole outage.
 		return nil, err
 	}
+	if m.checkReported() != nil {
+		_ = s.recoverRequests(callerContext, m) // A client may have recorded its acknowledgement. After a failure the commit stays unreported.
+	}
 	if err := m.checkReported(); err != nil && request.GetUnlessUnreported() {
 		return nil, err
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // recoverRequests is recoverMount for the calls that can save, move or copy the mount's changes. It then adopts the requests
-// that clients have recorded at the mount's root, unless a commit is pending.
+// and the acknowledgement that clients have recorded at the mount's root, unless a commit is pending.
 func (s *service) recoverRequests(ctx context.Context, m *mount) error {
 	if err := s.recoverMount(ctx, m); err != nil || m.commitState.HasPending() {
 		return err
@@ -39,6 +39,13 @@ func (s *service) adoptRecords(m *mount) error {
 	var status unix.Stat_t
 	if err := unix.Fstat(root, &status); err != nil || !m.snapshot.OwnsDirectory(snapshot.FileID{Device: status.Dev, Inode: status.Ino}) {
 		return err
+	}
+	if acknowledgement := requestrecord.ReadAcknowledgement(root); acknowledgement != "" {
+		if err := m.commitState.AdoptAcknowledgement(acknowledgement); err != nil {
+			return err
+		} else if err := unix.Fremovexattr(root, requestrecord.AcknowledgementName); err != nil && !errors.Is(err, unix.ENODATA) {
+			return err
+		}
 	}
 	records, err := requestrecord.Read(root)
 	if err != nil {
@@ -66,4 +73,14 @@ func (s *service) adoptRecords(m *mount) error {
 func (s *service) isOwnRecord(m *mount, record *pb.CommitRequest) bool {
 	named := s.mounts.get(string(record.GetDirectory()))
 	return (named == nil || named == m) && validateCommit(record) == nil
+}
+
+// checkInPlace fails if the directory of a recovered mount is known not to show it any more.
+func (m *mount) checkInPlace() error {
+	var status unix.Stat_t
+	err := unix.Lstat(m.directory, &status)
+	if errors.Is(err, unix.ENOENT) || err == nil && !m.snapshot.OwnsDirectory(snapshot.FileID{Device: status.Dev, Inode: status.Ino}) {
+		return (&snapshot.Target{Path: m.directory}).NewMissingError()
+	}
+	return nil
 }

@@ -1,8 +1,11 @@
-# `cleanup` unmounts the mount of a live run
+# `cleanup` unmounted the mount of a live run
 
-- **Status:** open.
+- **Status:** fixed.
 - **Found by:** an independent tester (a model).
-- **Trigger:** A `run --ttl 0` is older than `--older-than`, has no changes, and has no file or working directory in its mount.
-- **Cause:** Without a TTL, nothing tells the executor that the run lives (M30).
-- **Suggested fix:** Let `run` keep a descriptor of the mount's root open until it commits.
-- **Test:** `TestCleanupUnmountsALiveRunWithoutATTL` in `test/knownbugs`, as an expected failure.
+- **Symptom:** A `run --ttl 0` was older than `--older-than`, had no changes, and had no file or working directory in its mount. `cleanup` removed that mount (M30).
+- **Cause:** Without a TTL, nothing told the executor that the run lived.
+- **Fix:** A run, `KeepRenewed` and a Python `with` block hold a lock on one byte of the mount's parent directory, which the kernel releases at their death. `cleanup` keeps such a mount.
+- **Rejected:** A descriptor of the mount's root would make the run's own `rebase` busy.
+- **Not covered:** A caller that cannot open the parent directory.
+- **Cost:** One descriptor for each run.
+- **Test:** `TestRunLifetime` in `test/writeback`, and `test_live_block_keeps_its_mount`.

@@ -7,7 +7,11 @@
   A `--lazy` run did not end while its executor was paused. That ended with the FUSE layer, because a read through the device server can be killed
   (`TestSignalEndsALazyRunWhileItsExecutorIsPaused`).
   `run` waited for, and killed, a daemon that its caller had started before `exec`. If it has children at its start, it now repeats itself in a child, which is the subreaper (`run-signals.txtar`).
-- **Cost:** One more process for such a run. Not measured.
-- **Open:** With silent storage, a commit that has data to upload ends after 26 s, not 20. `ls`, and a command with `2>&1`, still block on a stalled pipe.
-  A paused executor adds 5 s to `mount` and 10 s to `run` (`TestMountOutlastsItsTimeoutWhileTheExecutorIsPaused`, an expected failure).
-- **Suggested fix:** Give each call one outage deadline, bound the writes of results and errors, and keep a part of `--timeout` for the clean-up.
+- **Fixed later:**
+  - `ls`, and any command with `2>&1`, blocked on a stalled pipe. Every result and error now goes through a writer that gives up 1 s after `--timeout` or a signal (`TestCommandEndsWhileBothOutputsAreBlocked`).
+  - A paused executor added 5 s to `mount` and 10 s to `run`, for their clean-up. They now probe it from 2 s before the deadline, and only send the clean-up to one that has been
+    silent that long (`TestCleanupDoesNotWaitForAPausedExecutor`). That adds at most 0.6 s to a timeout of over 2 s. Python probes after its timeout, which adds 2 s.
+  - With silent storage, a commit that had data to upload ended after 26 s. An upload now starts no attempt that would end after 20 s (`TestUploadStartsNoAttemptThatWouldOutlastItsRetryTimeout`).
+- **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off. Not measured.
+- **Open:** An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source.
+  The clean-up of an executor that answers probes still gets 5 s for each call.

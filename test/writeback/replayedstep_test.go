@@ -192,6 +192,6 @@ func TestReplayDoesNotRefuseNewWork(t *testing.T) {
 }
 
 func TestCommitRefusesAnEmptyPathList(t *testing.T) {
-	_, err := client.New("/nonexistent").Commit(t.Context(), t.TempDir(), client.CommitOptions{Paths: []string{}})
+	_, err := client.New(t.TempDir()+"/socket").Commit(t.Context(), t.TempDir(), client.CommitOptions{Paths: []string{}})
 	requireCode(t, err, client.ErrInvalidArgument)
 }

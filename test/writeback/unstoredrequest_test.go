@@ -1,9 +1,12 @@
 package writeback
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,5 +106,35 @@ func TestPlainCommitAfterAnExecutorDiedWithTheRequest(t *testing.T) {
 		executor.Restart()
 		guarded.failCommit(plain, client.ErrConflict)
 		require.True(t, ordinary.commit(plain).Changed)
+	})
+}
+
+func TestResultIsNotReportedAgainAfterALostAcknowledgement(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w, executor := newWorkspace(t, cluster, ""), cluster.Executors[0]
+		isCommitted, resume := make(chan struct{}), make(chan struct{})
+		// The executor forgets the acknowledgement's ID before this client has the reply.
+		slowClient := newProxiedClient(t, cluster, func(response *http.Response) error {
+			if strings.HasSuffix(response.Request.URL.Path, "/Commit") {
+				body, err := io.ReadAll(response.Body)
+				response.Body = io.NopCloser(bytes.NewReader(body))
+				isCommitted <- struct{}{}
+				<-resume
+				return err
+			}
+			return nil
+		})
+		commitAcrossRestart := func(r *run, options client.CommitOptions) *run {
+			result := make(chan error, 1)
+			go func() { _, err := slowClient.Commit(t.Context(), r.Path, options); result <- err }()
+			<-isCommitted
+			executor.Restart()
+			resume <- struct{}{}
+			require.NoError(t, <-result)
+			return r
+		}
+		require.Nil(t, commitAcrossRestart(w.mount(0, "echo 1 > a"), plain).unmountWithResult(client.UnmountOptions{}))
+		result := commitAcrossRestart(w.mount(0, "echo 1 > b"), client.CommitOptions{ToFork: w.name + "-fork"}).commit(plain)
+		require.Equal(t, []any{w.name, uint64(3), 0}, []any{result.Workspace, result.Generation, len(result.Skipped)})
 	})
 }

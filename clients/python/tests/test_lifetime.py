@@ -149,3 +149,20 @@ def test_release_ends_a_reservation_that_a_forked_process_shares(client: snapws.
         os.close(writer)
         os.close(reader)
         os.waitpid(process_id, 0)
+
+
+def test_live_block_keeps_its_mount(client: snapws.Client, workspace: str) -> None:
+    with client.mount(workspace, ttl=0, labels={"run": workspace}, on_expiry="discard") as mount:
+        assert [kept.path for kept in client.cleanup(labels={"run": workspace}).kept] == [mount.path]
+        mount.renew(ttl=0.001)
+        abandoned = client.mount(workspace, ttl=1)
+        wait_until(lambda: abandoned.path not in [info.path for info in client.list_mounts()])
+        assert [info.path for info in client.list_mounts()] == [mount.path]
+        mount.renew(ttl=0)
+
+
+def test_read_only_run_of_a_checkpoint_keeps_no_mount(client: snapws.Client, workspace: str) -> None:
+    original = client.mount(workspace)
+    (original.path / "plan").write_text("unfinished")
+    checkpoint = original.checkpoint().checkpoint
+    assert client.run(workspace, lambda _: None, mount={"read_only": True, "checkpoint": checkpoint}).kept_path is None

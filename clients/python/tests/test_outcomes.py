@@ -1,5 +1,7 @@
 import asyncio
 import contextlib
+import socket as sockets
+import time
 
 import pytest
 
@@ -186,3 +188,30 @@ def test_plain_commit_after_an_unstored_request(
     with pytest.raises(expected_error):
         mount.commit()
     assert mount.commit().skipped == []
+
+
+def test_result_is_not_reported_again_after_a_lost_acknowledgement(client, workspace, monkeypatch):
+    run_exchange = _protocol._Exchange.run
+
+    def drop_acknowledgement(exchange):
+        if exchange._call.method == "AcknowledgeCommit":
+            raise snapws.UnavailableError("no reply")
+        return (yield from run_exchange(exchange))
+
+    monkeypatch.setattr(_protocol._Exchange, "run", drop_acknowledgement)
+    with client.mount(workspace) as mount:
+        write_output(mount)
+        mount.commit(to_fork=f"{workspace}-fork")
+        assert mount.commit().workspace == workspace
+
+
+def test_mount_does_not_wait_for_the_cleanup_of_a_paused_executor(tmp_path, monkeypatch):
+    monkeypatch.setattr(_protocol, "_CLEANUP_SECONDS", 120.0)
+    monkeypatch.chdir(tmp_path)
+    with sockets.socket(sockets.AF_UNIX) as listener:
+        listener.bind("socket")
+        listener.listen()
+        start = time.monotonic()
+        with pytest.raises((snapws.OutcomeUnknownError, snapws.UnavailableError)):
+            snapws.Client("socket", timeout=0.5).mount("ws", "mount")
+    assert time.monotonic() - start < _protocol._CLEANUP_SECONDS

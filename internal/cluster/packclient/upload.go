@@ -254,8 +254,10 @@ func encodeFrame(ctx context.Context, destination []byte, frame framePlan, read 
 func (c *Client) storeReplicas(ctx context.Context, layout pack.Layout, data []byte, record *pb.Pack, preferredIDs []uint64) error {
 	// A holder's membership replaces this client's, which may be half a minute old.
 	var reported *pb.Membership
+	uploadStart := time.Now()
 	addMissingReplicas := func() error {
 		for {
+			attemptStart := time.Now()
 			responses, err := c.addReplicas(ctx, cmp.Or(reported, c.cluster.GetMembership()), layout, data, record.Shards, preferredIDs)
 			for _, response := range responses {
 				record.Shards, reported = append(record.Shards, response.GetReceipt()), response.GetMembership()
@@ -263,7 +265,13 @@ func (c *Client) storeReplicas(ctx context.Context, layout pack.Layout, data []b
 			if len(responses) > 0 {
 				continue
 			}
-			if apierror.HasCode(err, apierror.NoSpace) {
+			if apierror.HasCode(err, apierror.Busy) {
+				uploadStart = time.Now() // A busy node is no outage.
+			}
+			// An attempt on silent nodes takes long, so the next one must also end within RetryTimeout, which bounds a call without a deadline.
+			_, hasDeadline := ctx.Deadline()
+			isTooLate := !hasDeadline && time.Since(uploadStart)+time.Since(attemptStart) > c.RetryTimeout
+			if apierror.HasCode(err, apierror.NoSpace) || isTooLate && apierror.HasCode(err, apierror.Unavailable) && len(record.Shards) == 0 {
 				return retry.MarkPermanent(err)
 			}
 			return err

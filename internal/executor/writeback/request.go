@@ -277,7 +277,8 @@ func (l *CommitState) closeRequest(request *pb.CommitRequest, response *pb.Commi
 	} else if earlier != nil && request.GetRequestKey() == "" {
 		response = earlier.GetResponse()
 	} else {
-		needsAcknowledgement = false
+		// As after a commit with changes, the caller's result replaces an earlier one: it names the mount's last generation.
+		needsAcknowledgement = earlier != nil
 	}
 	if err := l.storeClosed(state); err != nil {
 		return Answer{Err: l.newUnknownError(err)}

@@ -39,6 +39,16 @@ func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 
+// AdoptAcknowledgement forgets the unreported outcome if a client has recorded that it has that one. No commit may be pending.
+func (l *CommitState) AdoptAcknowledgement(acknowledgement string) error {
+	state := l.newState()
+	if state.Unreported == nil || requestrecord.FormatAcknowledgement(state.Unreported.GetResponse()) != acknowledgement {
+		return nil
+	}
+	state.Unreported = nil
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
 // isOutcomeOf reports whether outcome is that of record, or of a request with at least its conditions.
 func isOutcomeOf(outcome *pb.CommitOutcome, record *pb.CommitRequest) bool {
 	if key := record.GetRequestKey(); key != "" {

@@ -1,7 +1,8 @@
 // Package requestrecord lets a client leave the conditions of a commit with its mount, when the executor may not have stored them.
 //
 // A record is an extended attribute of the mount's root. Its value is a CommitRequest in Connect's JSON encoding,
-// or an empty one for a request whose conditions it cannot hold. The Python client writes the same format.
+// or an empty one for a request whose conditions it cannot hold. Another attribute replaces an acknowledgement that did not arrive.
+// The Python client writes the same formats.
 package requestrecord
 
 import (
@@ -18,6 +19,8 @@ import (
 
 const (
 	namePrefix = "user.snapws.commit."
+	// AcknowledgementName is that of the attribute with the workspace and the generation of a result that the caller has.
+	AcknowledgementName = "user.snapws.acknowledged"
 	// maxMessageBytes keeps a message from displacing the conditions: ext4 has 4 KiB for all attributes of a directory.
 	maxMessageBytes = 1024
 	// maxAttributeBytes is the kernel's limit for a value, and for a list of names.
@@ -84,4 +87,21 @@ func Read(directory int) (map[string]*pb.CommitRequest, error) {
 		records[name] = selectFields(record)
 	}
 	return records, nil
+}
+
+// FormatAcknowledgement returns the value of the attribute AcknowledgementName for response.
+func FormatAcknowledgement(response *pb.CommitResponse) string {
+	return fmt.Sprintf("%s %d", response.GetWorkspace(), response.GetGeneration())
+}
+
+// WriteAcknowledgement records at directory that the caller has response.
+func WriteAcknowledgement(directory string, response *pb.CommitResponse) error {
+	return unix.Setxattr(directory, AcknowledgementName, []byte(FormatAcknowledgement(response)), 0)
+}
+
+// ReadAcknowledgement returns the value of an open directory's attribute AcknowledgementName, or "" if it has no valid one.
+func ReadAcknowledgement(directory int) string {
+	var buffer [512]byte
+	length, _ := unix.Fgetxattr(directory, AcknowledgementName, buffer[:]) // It is -1 after an error.
+	return string(buffer[:max(length, 0)])
 }

@@ -20,12 +20,13 @@ from ._protocol import (
     Message,
     Operation,
     Reservation,
+    RestartTimeout,
     Shielded,
     StrPath,
     UnimplementedCallError,
     encode_duration,
 )
-from ._request_record import write_request_record
+from ._request_record import write_acknowledgement, write_request_record
 from .errors import (
     InvalidArgumentError,
     NotFoundError,
@@ -293,12 +294,13 @@ def _send_mount(call: Call) -> Operation[Message]:
         raise
     except BaseException as error:
         if not isinstance(error, SnapwsError) or isinstance(error, OutcomeUnknownError):
-            yield Shielded(_cancel_mount(call, error), error, is_bounded=True)
+            yield Shielded(_cancel_mount(call, error), error, is_bounded=True, is_probing=True)
         raise
 
 
 def _cancel_mount(call: Call, error: BaseException) -> Operation[None]:
     path = _get_path(call.message, "directory")
+    yield RestartTimeout(is_unlimited=True)
     try:
         yield Call("CancelMount", {"directory": call.message["directory"], "requestId": call.request_id})
     except SnapwsError:
@@ -391,7 +393,8 @@ def commit(
     result = _decode_commit(response)
     if response.get("needsAcknowledgement"):
         try:
-            yield Shielded(_acknowledge_commit(request), is_bounded=True)
+            if not (yield Shielded(_acknowledge_commit(request), is_bounded=True)):
+                write_acknowledgement(request, result.workspace, result.generation)
         except GeneratorExit:
             raise
         except BaseException as interruption:

@@ -36,6 +36,7 @@ MAX_WAIT_SECONDS = 3600.0
 """Bounds one wait, since neither poll nor an event loop takes an infinite number."""
 _CLEANUP_SECONDS = 5.0
 """Bounds the clean-up after a cancellation or an interrupt."""
+_PROBE_SECONDS = 1.0
 _MAX_NANOSECONDS = 2**63 - 1
 
 _SYSTEM_SOCKET = Path("/run/snapws/executor.sock")
@@ -82,6 +83,8 @@ class Shielded:
     """The exception that the caller is handling, and will raise again."""
     is_bounded: bool = False
     """Bound the operation even if nothing is cancelled."""
+    is_probing: bool = False
+    """End it sooner if the executor does not answer a probe. The operation must lift its own timeout."""
 
 
 @dataclass(frozen=True)
@@ -199,6 +202,7 @@ def _run_shielded(settings: Settings, shielded: Shielded) -> Generator[Wait, boo
     deadline, timeout = math.inf, settings.timeout
     if interruption or shielded.is_bounded:
         deadline, timeout = time.monotonic() + _CLEANUP_SECONDS, _CLEANUP_SECONDS
+    timeout = _PROBE_SECONDS if shielded.is_probing else timeout
     steps = execute(Settings(settings.socket_path, timeout), shielded.operation)
     try:
         step = next(steps)

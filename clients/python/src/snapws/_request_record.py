@@ -1,4 +1,4 @@
-"""The record of a commit's conditions that a client leaves at the mount, if the executor may not have stored them."""
+"""What a client records at the mount if the executor may not have stored a commit, or its acknowledgement."""
 
 import base64
 import contextlib
@@ -28,6 +28,13 @@ def write_request_record(request: Message) -> None:
             _set_attribute(directory, record)
             return
     _set_attribute(directory, {})
+
+
+def write_acknowledgement(request: Message, workspace: str, generation: int) -> None:
+    """Record that the caller has the result of request. After a failure, the next commit reports that again."""
+    value = f"{workspace} {generation}".encode()
+    with contextlib.suppress(OSError):
+        os.setxattr(base64.b64decode(request["directory"]), "user.snapws.acknowledged", value)
 
 
 def _set_attribute(directory: bytes, record: Message) -> None:

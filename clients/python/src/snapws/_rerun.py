@@ -113,6 +113,8 @@ class _Run:
         self._workspace, self._work, self._scratch_directory = workspace, work, scratch_directory
         self._mount_options: MountOptions = {"ttl": operations.DEFAULT_TTL, **mount_options}
         self._commit_options = commit_options
+        self._is_checkpoint_copy = bool(mount_options.get("read_only") and mount_options.get("checkpoint"))
+        """The changes of a read-only mount are those of its checkpoint, which stays."""
         self.scopes: dict[Path, Scope] = {}
         self._is_outcome_unknown = False
         self._committed_generation = 0
@@ -186,7 +188,7 @@ class _Run:
     def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:
         self._committed_generation = commit.generation if commit.changed else 0
         is_superseded = commit.replayed and bool(self._commit_options.get("request_id"))
-        failure = yield from _try_unmount(path, discard=is_superseded)
+        failure = yield from _try_unmount(path, discard=is_superseded or self._is_checkpoint_copy)
         yield from self._replace_kept_mount(path if failure else None)
         if self.kept_path:
             yield from _restart_timeout(self.scopes[self.kept_path].remove_ttl())
@@ -206,7 +208,7 @@ class _Run:
         self._is_outcome_unknown = is_interrupted or isinstance(commit_error, errors.OutcomeUnknownError)
         if self._is_outcome_unknown or isinstance(commit_error, errors.ConflictError):
             yield from self._replace_kept_mount(path)
-        elif failure := (yield from _try_unmount(path)):
+        elif failure := (yield from _try_unmount(path, discard=self._is_checkpoint_copy)):
             if isinstance(failure, errors.UncommittedChangesError) or (yield from _has_changes(path)):
                 yield from self._replace_kept_mount(path)
             else:

@@ -2,8 +2,14 @@
 
 import contextlib
 import dataclasses
+import fcntl
 import math
+import os
+import struct
 import threading
+import zlib
+from collections.abc import Iterator
+from datetime import timedelta
 from pathlib import Path
 
 from . import _operations as operations
@@ -16,27 +22,52 @@ _RENEWALS_PER_TTL = 4
 _MIN_RENEWAL_SECONDS, _MAX_RENEWAL_SECONDS = 0.01, 60.0
 
 
+@contextlib.contextmanager
+def _hold_path(path: Path) -> Iterator[None]:
+    """Tell the executor that the mount's owner lives, with a lock on one byte of its parent directory."""
+
+    def set_lock(lock_type: int) -> None:
+        offset = zlib.crc32(os.fsencode(path.name))
+        fcntl.fcntl(parent, fcntl.F_OFD_SETLK, struct.pack("hhqqi0q", lock_type, os.SEEK_SET, offset, 1, 0))
+
+    parent, process_id = os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY), os.getpid()
+    try:
+        set_lock(fcntl.F_RDLCK)
+        yield
+    finally:
+        if os.getpid() == process_id:  # A forked process shares the lock, and must not end it.
+            set_lock(fcntl.F_UNLCK)
+        os.close(parent)
+
+
+def _get_renewal_seconds(ttl: timedelta | None) -> float:
+    seconds = ttl.total_seconds() / _RENEWALS_PER_TTL if ttl else math.inf
+    return min(max(seconds, _MIN_RENEWAL_SECONDS), _MAX_RENEWAL_SECONDS)
+
+
 class Scope:
     """Renews one mount from a thread, so that neither blocking work nor a busy event loop lets its TTL pass."""
 
     def __init__(self, info: MountInfo) -> None:
         self.info = info
         self._is_stopped = threading.Event()
+        self._hold = contextlib.ExitStack()
 
     def start_renewals(self) -> Operation[None]:
-        if self.info.ttl:
-            interval = self.info.ttl.total_seconds() / _RENEWALS_PER_TTL
-            interval = min(max(interval, _MIN_RENEWAL_SECONDS), _MAX_RENEWAL_SECONDS)
-            settings = dataclasses.replace((yield ReadSettings()), timeout=math.inf, report_progress=None)
-            threading.Thread(target=self._renew, args=(settings, interval), name="snapws-renew", daemon=True).start()
+        with contextlib.suppress(OSError):  # This process does not see the mount's parent, or cannot read it.
+            self._hold.enter_context(_hold_path(self.info.path))
+        settings = dataclasses.replace((yield ReadSettings()), timeout=math.inf, report_progress=None)
+        threading.Thread(target=self._renew, args=(settings,), name="snapws-renew", daemon=True).start()
 
     def stop_renewals(self) -> None:
+        self._hold.close()
         self._is_stopped.set()
 
-    def _renew(self, settings: Settings, interval: float) -> None:
-        while not self._is_stopped.wait(interval):
+    def _renew(self, settings: Settings) -> None:
+        ttl = self.info.ttl
+        while not self._is_stopped.wait(_get_renewal_seconds(ttl)):
             try:
-                run_blocking(settings, operations.renew(self.info.path))
+                ttl = run_blocking(settings, operations.renew(self.info.path)).ttl
             except errors.NotFoundError:
                 return
             except errors.SnapwsError:

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// slowExecutor never answers Mount, and needs 4 s for a clean-up. If it is paused, it answers nothing.
+type slowExecutor struct {
+	pbconnect.ExecutorServiceClient
+	isPaused bool
+}
+
+func (e slowExecutor) waitForReply(ctx context.Context, delay time.Duration) error {
+	if e.isPaused {
+		delay = time.Hour
+	}
+	select {
+	case <-time.After(delay):
+		return nil
+	case <-ctx.Done():
+		return apierror.ToConnect(apierror.New(apierror.OutcomeUnknown, "no reply"))
+	}
+}
+
+func (e slowExecutor) Mount(ctx context.Context, _ *pb.MountRequest) (*pb.MountInfo, error) {
+	return nil, e.waitForReply(ctx, time.Hour)
+}
+
+func (e slowExecutor) CancelMount(ctx context.Context, _ *pb.CancelMountRequest) (*pb.UnmountResponse, error) {
+	return nil, e.waitForReply(ctx, 4*time.Second)
+}
+
+func (e slowExecutor) Unmount(ctx context.Context, _ *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	return nil, e.waitForReply(ctx, 4*time.Second)
+}
+
+func (e slowExecutor) GetProgress(ctx context.Context, _ *pb.GetProgressRequest) (*pb.Progress, error) {
+	return nil, e.waitForReply(ctx, time.Millisecond)
+}
+
+func TestCleanupDoesNotWaitForAPausedExecutor(t *testing.T) {
+	const timeout = 10 * time.Second
+	directory := t.TempDir()
+	measureCall := func(isPaused bool, call func(context.Context, *Client) error) (overrun time.Duration, err error) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			start := time.Now()
+			err = call(ctx, &Client{service: slowExecutor{isPaused: isPaused}})
+			overrun = time.Since(start) - timeout
+			time.Sleep(time.Minute) // The probes end.
+		})
+		return overrun, err
+	}
+	callMount := func(ctx context.Context, c *Client) error {
+		_, err := c.Mount(ctx, "ws", directory, MountOptions{})
+		return err
+	}
+	overrun, err := measureCall(true, callMount)
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.LessOrEqual(t, overrun, probeInterval)
+
+	overrun, err = measureCall(true, func(ctx context.Context, c *Client) error {
+		_, err := c.Run(ctx, "ws", RunOptions{ScratchDirectory: directory}, nil)
+		return err
+	})
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.LessOrEqual(t, overrun, 2*probeInterval)
+
+	_, err = measureCall(false, callMount)
+	require.ErrorIs(t, err, ErrUnavailable, "an executor that answers probes gets the time to remove the mount")
+}
