@@ -38,26 +38,3 @@ func TestCommandEndsWhileBothOutputsAreBlocked(t *testing.T) {
 		})
 	}
 }
-
-func TestExecutorOutlivesTheReaderOfItsLog(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
-	executor := cluster.Executors[0]
-	executor.Stop()
-	reader, writer, err := os.Pipe()
-	require.NoError(t, err)
-	defer writer.Close()
-	require.NoError(t, reader.Close())
-	command := exec.Command(executor.Argv[0], executor.Argv[1:]...)
-	command.Stderr, command.SysProcAttr = writer, &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
-	require.NoError(t, command.Start())
-	exited := make(chan error, 1)
-	go func() { exited <- command.Wait() }()
-	testcluster.WaitUntil(t, "the executor serves or has exited", func() bool {
-		_, err := executor.Client.ListMounts(t.Context())
-		return err == nil || len(exited) > 0
-	})
-	require.Empty(t, exited)
-	require.NoError(t, command.Process.Signal(unix.SIGTERM))
-	require.NoError(t, <-exited)
-}

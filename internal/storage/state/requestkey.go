@@ -65,7 +65,8 @@ func (s *store) checkRepeat(command *pb.Command, first *pb.Result, isOwnScope bo
 	}
 	isNew := func(argument uint64) bool { return !slices.Contains(first.RequestArguments, argument) }
 	if len(first.RequestArguments) > 0 && slices.ContainsFunc(command.RequestArguments, isNew) {
-		return apierror.New(apierror.InvalidArgument, "request ID %q was used for a %s with another source, path or precondition", command.RequestKey, firstDescription)
+		return apierror.New(apierror.InvalidArgument, "request ID %q was used for a %s with another source, path or precondition",
+			command.RequestKey, firstDescription)
 	}
 	if info := first.Workspace; info != nil {
 		if workspace := s.getWorkspace(info.Id); workspace.GetName() != info.Name || workspace.GetStatus() != statusLive {
