@@ -86,6 +86,7 @@ func TestFilesWithUnfinishedWritebackNeedAConfirmation(t *testing.T) {
 		_, err := f.commit(path)
 		require.NoError(f.t, err)
 		f.runScript(path, ": >empty; seq 9999 | head -c 8188 >>edited; echo x | dd of=overwritten conv=notrunc status=none; echo whole >synced; sync -f .")
+		f.runScript(path, "mv kept moved; sync -f .") // On an overlay, its file is not in the upper directory.
 		f.cutPower()
 		f.reboot()
 		for range 2 { // A later clean reboot vouches for nothing.

@@ -67,10 +67,10 @@ func (s *Scanner) findLastLossNanos() (endNanos int64) {
 
 // isTorn reports whether file, whose node is n, has not changed since it was marked, or last changed in a LossInterval and may lack data.
 func (s *Scanner) isTorn(n *node, saved, file manifest.Entry) bool {
-	changedNanos := n.version.changedNanos
-	if !n.hasLocalData() || changedNanos == 0 {
+	if !n.hasLocalData() || n.version.changedNanos == 0 {
 		return false
 	}
+	changedNanos := n.version.changedNanos
 	if changedNanos <= s.tornMarks[n.version.inode] {
 		return true
 	}
