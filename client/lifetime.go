@@ -102,7 +102,11 @@ func (c *Client) renew(ctx context.Context, directory string, ttlNanos *int64) (
 	if err != nil {
 		return Mount{}, err
 	}
-	info, err := query(ctx, c, c.service.Renew, &pb.RenewRequest{Directory: path, TtlNs: ttlNanos})
+	lostReplyCode := ErrUnavailable
+	if ttlNanos != nil {
+		lostReplyCode = ErrOutcomeUnknown
+	}
+	info, err := call(ctx, c, lostReplyCode, c.service.Renew, &pb.RenewRequest{Directory: path, TtlNs: ttlNanos})
 	return convertMount(info), err
 }
 

@@ -150,7 +150,7 @@ func (c *Client) ListMounts(ctx context.Context) ([]Mount, error) {
 
 // SetDraining makes the executor refuse new mounts, or accept them again, and returns the number of its mounts.
 func (c *Client) SetDraining(ctx context.Context, draining bool) (int, error) {
-	response, err := query(ctx, c, c.service.SetDraining, &pb.SetDrainingRequest{Draining: draining})
+	response, err := mutate(ctx, c, c.service.SetDraining, &pb.SetDrainingRequest{Draining: draining})
 	return int(response.GetMountCount()), err
 }
 

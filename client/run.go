@@ -123,7 +123,7 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = scratchDirectory, "", ""
 	ctx, stopDetector := c.withStallDetector(ctx)
 	defer stopDetector()
-	r := &run{client: c, workspace: workspace, options: options, result: result}
+	r := &run{client: c, workspace: workspace, options: options, result: result, expiringMountIDs: map[string]string{}}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
 	}
@@ -161,7 +161,8 @@ type run struct {
 	result    RunResult
 	// stopRenewals has an element for each mount.
 	stopRenewals []func()
-	hasTTL       bool
+	// expiringMountIDs has the mounts with a TTL, by path.
+	expiringMountIDs map[string]string
 	// leftPaths are the mounts beside KeptPath that could not be removed. The run's error names them, and they keep their TTL.
 	leftPaths []string
 }

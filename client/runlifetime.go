@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+
+	"github.com/quillfern/snapws/internal/format/requestrecord"
 )
 
 // applyRunDefaults gives the mounts of a run their TTL. An executor of the previous release may ignore the default one.
@@ -14,7 +16,10 @@ func (o *MountOptions) applyRunDefaults() {
 
 // startRenewal renews mount until the run ends.
 func (r *run) startRenewal(mount Mount) {
-	r.stopRenewals, r.hasTTL = append(r.stopRenewals, r.client.KeepRenewed(mount)), mount.TTLSeconds > 0
+	r.stopRenewals = append(r.stopRenewals, r.client.KeepRenewed(mount))
+	if mount.TTLSeconds > 0 {
+		r.expiringMountIDs[mount.Path] = mount.ID
+	}
 }
 
 // recoverCanceledCommit returns the result of a commit whose context ended, if the mount has no change left to save. Otherwise it returns err.
@@ -47,10 +52,12 @@ func (r *run) end(ctx context.Context, err error) error {
 	if r.result.KeptPath == "" {
 		return err
 	}
-	if r.hasTTL {
+	if mountID, hasTTL := r.expiringMountIDs[r.result.KeptPath]; hasTTL {
 		renewContext, cancel := withCleanupTimeout(ctx)
 		defer cancel()
-		_, _ = r.client.SetTTL(renewContext, r.result.KeptPath, 0) // After a failure the TTL ends the mount, as if this process had died.
+		if _, err := r.client.SetTTL(renewContext, r.result.KeptPath, 0); err != nil {
+			_ = requestrecord.WriteTTLRemoval(r.result.KeptPath, mountID) // After a failure the TTL ends the mount, as if this process had died.
+		}
 	}
 	if err != nil && ctx.Err() != nil {
 		return nameKeptMount(err, r.result.KeptPath)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,9 @@ With --checkpoint, exit 0 means that every mount with changes can be resumed els
 				report.MountCount, report.Checkpoints, report.Failed = result.MountCount, result.Checkpoints, result.Failed
 			} else {
 				report.MountCount, err = executor.SetDraining(ctx, !cancel)
+				if wait && errors.Is(err, client.ErrOutcomeUnknown) { // As after any timeout of --wait, the drain stays.
+					err = apierror.New(apierror.Busy, "the executor may be draining, and its mounts are unknown: %s", err.Error())
+				}
 			}
 			for err == nil && wait && report.MountCount > 0 {
 				select {

@@ -123,17 +123,31 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 		return nil, err
 	}
 	defer m.release()
-	if s.renewMount(m); request.TtlNs != nil && request.GetTtlNs() != m.record.GetTtlNs() {
-		m.expiry.heldUntilClock.Store(int64(s.mounts.clock.read(false) + ttlChangeDelay))
-		for _, i := range m.listInstances() {
-			record := proto.CloneOf(i.record)
-			record.TtlNs = request.GetTtlNs()
-			if err := s.replaceRecord(i, record); err != nil {
-				return nil, err
-			}
+	if s.renewMount(m); request.TtlNs != nil {
+		if m.snapshot != nil && !m.commitState.HasPending() {
+			_ = s.adoptRecords(m) // A recorded removal of the TTL precedes this call. After a failure it only keeps the mount.
+		}
+		if err := s.replaceTTL(m, request.GetTtlNs()); err != nil {
+			return nil, err
 		}
 	}
 	return s.describeMount(m.getStatus()), nil
+}
+
+// replaceTTL durably gives an acquired mount another TTL.
+func (s *service) replaceTTL(m *mount, ttlNanos int64) error {
+	if ttlNanos == m.record.GetTtlNs() {
+		return nil
+	}
+	m.expiry.heldUntilClock.Store(int64(s.mounts.clock.read(false) + ttlChangeDelay))
+	for _, i := range m.listInstances() {
+		record := proto.CloneOf(i.record)
+		record.TtlNs = ttlNanos
+		if err := s.replaceRecord(i, record); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // expireMounts runs the clock and unmounts the mounts whose TTL has passed, until ctx ends.
@@ -198,6 +212,10 @@ func (s *service) expireMount(ctx context.Context, m *mount) error {
 	defer cancel()
 	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		return err
+	}
+	// The owner may have recorded that it keeps the mount. endMount handles a mount that cannot be recovered.
+	if _ = s.recoverRequests(ctx, m); m.isRemoved || !s.isExpired(e, m.record) {
+		return nil
 	}
 	if time.Now().After(e.checkpointDeadline) {
 		e.checkpointedTree = nil

@@ -14,8 +14,8 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
-// recoverRequests is recoverMount for the calls that can save, move or copy the mount's changes. It then adopts the requests
-// and the acknowledgement that clients have recorded at the mount's root, unless a commit is pending.
+// recoverRequests is recoverMount for the calls that can save, move or copy the mount's changes. It then adopts what
+// clients have recorded at the mount's root, unless a commit is pending.
 func (s *service) recoverRequests(ctx context.Context, m *mount) error {
 	if err := s.recoverMount(ctx, m); err != nil || m.commitState.HasPending() {
 		return err
@@ -40,12 +40,16 @@ func (s *service) adoptRecords(m *mount) error {
 	if err := unix.Fstat(root, &status); err != nil || !m.snapshot.OwnsDirectory(snapshot.FileID{Device: status.Dev, Inode: status.Ino}) {
 		return err
 	}
-	if acknowledgement := requestrecord.ReadAcknowledgement(root); acknowledgement != "" {
-		if err := m.commitState.AdoptAcknowledgement(acknowledgement); err != nil {
-			return err
-		} else if err := unix.Fremovexattr(root, requestrecord.AcknowledgementName); err != nil && !errors.Is(err, unix.ENODATA) {
-			return err
+	if err := consumeValue(root, requestrecord.AcknowledgementName, m.commitState.AdoptAcknowledgement); err != nil {
+		return err
+	}
+	if err := consumeValue(root, requestrecord.TTLRemovalName, func(mountID string) error {
+		if mountID != m.record.GetPublicId() {
+			return nil
 		}
+		return s.replaceTTL(m, 0)
+	}); err != nil {
+		return err
 	}
 	records, err := requestrecord.Read(root)
 	if err != nil {
@@ -62,9 +66,27 @@ func (s *service) adoptRecords(m *mount) error {
 		}
 	}
 	for name := range records {
-		if err := unix.Fremovexattr(root, name); err != nil && !errors.Is(err, unix.ENODATA) {
+		if err := removeAttribute(root, name); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// consumeValue passes adopt the value of an attribute, if that exists, and then removes it.
+func consumeValue(root int, name string, adopt func(value string) error) error {
+	value := requestrecord.ReadValue(root, name)
+	if value == "" {
+		return nil
+	} else if err := adopt(value); err != nil {
+		return err
+	}
+	return removeAttribute(root, name)
+}
+
+func removeAttribute(root int, name string) error {
+	if err := unix.Fremovexattr(root, name); !errors.Is(err, unix.ENODATA) {
+		return err
 	}
 	return nil
 }

@@ -51,14 +51,16 @@ func TestInterruptedUnmountReleasesAMountWithAPendingCommit(t *testing.T) {
 // Whether the entry survives depends on the next election, so both outcomes are right. Every call must give the same one.
 func TestCommitThatOnlyTheLeaderAppendedHasOneResult(t *testing.T) {
 	t.Parallel()
-	for name, killsLeader := range map[string]bool{"the leader restarts": true, "the leader stays": false} {
+	for name, stopLeader := range map[string]func(*testcluster.Node){
+		"the leader stays":          func(*testcluster.Node) {},
+		"the leader restarts":       (*testcluster.Node).Kill,
+		"the leader loses its disk": func(leader *testcluster.Node) { leader.Kill(); leader.Wipe() },
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 3, ExecutorCount: 1})
 			w, r, leader := appendCommitOnLeader(t, cluster)
-			if killsLeader {
-				leader.Kill()
-			}
+			stopLeader(leader)
 			cluster.StartAll()
 			isApplied := len(r.listChangesOnceResolved()) == 0
 			t.Logf("applied: %t", isApplied)

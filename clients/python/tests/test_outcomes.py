@@ -215,3 +215,33 @@ def test_mount_does_not_wait_for_the_cleanup_of_a_paused_executor(tmp_path, monk
         with pytest.raises((snapws.OutcomeUnknownError, snapws.UnavailableError)):
             snapws.Client("socket", timeout=0.5).mount("ws", "mount")
     assert time.monotonic() - start < _protocol._CLEANUP_SECONDS
+
+
+def test_unanswered_renewal_or_drain_has_an_unknown_outcome(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+    def time_out(exchange):
+        exchange._is_sent = True
+        raise exchange._describe_lost_reply("the timeout expired")
+        yield
+
+    monkeypatch.setattr(_protocol._Exchange, "run", time_out)
+    client = snapws.Client("socket")
+    for call in (lambda: client.renew("mount", ttl=1), client.drain, client.cancel_drain):
+        with pytest.raises(snapws.OutcomeUnknownError):
+            call()
+
+
+def test_kept_mount_loses_its_ttl_although_that_call_fails(client, workspace, monkeypatch):
+    run_exchange = _protocol._Exchange.run
+
+    def drop_ttl_removal(exchange):
+        if exchange._call.method == "Renew" and exchange._call.is_mutation:
+            raise snapws.UnavailableError("no executor")
+        return (yield from run_exchange(exchange))
+
+    monkeypatch.setattr(_protocol._Exchange, "run", drop_ttl_removal)
+    with pytest.raises(snapws.UncommittedChangesError), client.mount(workspace, ttl=600) as mount:
+        write_output(mount)
+    mount.get_status()
+    assert [info.ttl for info in client.list_mounts()] == [None]

@@ -1,7 +1,7 @@
 // Package requestrecord lets a client leave the conditions of a commit with its mount, when the executor may not have stored them.
 //
 // A record is an extended attribute of the mount's root. Its value is a CommitRequest in Connect's JSON encoding,
-// or an empty one for a request whose conditions it cannot hold. Another attribute replaces an acknowledgement that did not arrive.
+// or an empty one for a request whose conditions it cannot hold. Other attributes replace an acknowledgement or a removal of the TTL that did not arrive.
 // The Python client writes the same formats.
 package requestrecord
 
@@ -21,6 +21,8 @@ const (
 	namePrefix = "user.snapws.commit."
 	// AcknowledgementName is that of the attribute with the workspace and the generation of a result that the caller has.
 	AcknowledgementName = "user.snapws.acknowledged"
+	// TTLRemovalName is that of the attribute with the ID of a mount whose owner could not remove its TTL.
+	TTLRemovalName = "user.snapws.kept"
 	// maxMessageBytes keeps a message from displacing the conditions: ext4 has 4 KiB for all attributes of a directory.
 	maxMessageBytes = 1024
 	// maxAttributeBytes is the kernel's limit for a value, and for a list of names.
@@ -99,9 +101,14 @@ func WriteAcknowledgement(directory string, response *pb.CommitResponse) error {
 	return unix.Setxattr(directory, AcknowledgementName, []byte(FormatAcknowledgement(response)), 0)
 }
 
-// ReadAcknowledgement returns the value of an open directory's attribute AcknowledgementName, or "" if it has no valid one.
-func ReadAcknowledgement(directory int) string {
+// WriteTTLRemoval records at directory that the mount with mountID must not expire.
+func WriteTTLRemoval(directory, mountID string) error {
+	return unix.Setxattr(directory, TTLRemovalName, []byte(mountID), 0)
+}
+
+// ReadValue returns the value of an open directory's attribute AcknowledgementName or TTLRemovalName, or "" if it has no valid one.
+func ReadValue(directory int, name string) string {
 	var buffer [512]byte
-	length, _ := unix.Fgetxattr(directory, AcknowledgementName, buffer[:]) // It is -1 after an error.
+	length, _ := unix.Fgetxattr(directory, name, buffer[:]) // It is -1 after an error.
 	return string(buffer[:max(length, 0)])
 }

@@ -6,13 +6,13 @@ from datetime import UTC, datetime, timedelta
 from . import results
 from ._operations import list_mounts, send_unmount
 from ._protocol import Call, Operation, Wait
-from .errors import BusyError, InvalidArgumentError, NotFoundError, SnapwsError, UnavailableError
+from .errors import BusyError, InvalidArgumentError, NotFoundError, OutcomeUnknownError, SnapwsError, UnavailableError
 
 _DRAIN_POLL_SECONDS = 0.25
 
 
 def _set_draining(is_draining: bool, *, is_poll: bool = False) -> Operation[int]:
-    response = yield Call("SetDraining", {"draining": is_draining, "isPoll": is_poll})
+    response = yield Call("SetDraining", {"draining": is_draining, "isPoll": is_poll}, is_mutation=not is_poll)
     return int(response.get("mountCount", 0))
 
 
@@ -21,7 +21,12 @@ def drain(*, wait: bool = False) -> Operation[int]:
 
     With wait, return when none is left, or raise BusyError.
     """
-    mount_count = yield from _set_draining(True)
+    try:
+        mount_count = yield from _set_draining(True)
+    except OutcomeUnknownError as error:
+        if wait:  # As after any timeout of the wait, the drain stays.
+            raise BusyError(f"the executor may be draining, and its mounts are unknown: {error}") from error
+        raise
     while wait and mount_count:
         yield Wait(_DRAIN_POLL_SECONDS)
         try:

@@ -313,7 +313,7 @@ def _cancel_mount(call: Call, error: BaseException) -> Operation[None]:
 def renew(directory: StrPath, *, ttl: Duration | None = None) -> Operation[results.MountInfo]:
     """Restart the mount's TTL. ttl replaces it, and 0 removes it."""
     request = {"directory": _encode_directory(directory), "ttlNs": None if ttl is None else encode_duration(ttl)}
-    return _decode_mount((yield Call("Renew", request)))
+    return _decode_mount((yield Call("Renew", request, is_mutation=ttl is not None)))
 
 
 def get_status(directory: StrPath) -> Operation[results.Status]:

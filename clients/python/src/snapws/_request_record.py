@@ -1,10 +1,11 @@
-"""What a client records at the mount if the executor may not have stored a commit, or its acknowledgement."""
+"""What a client records at the mount in place of a call that the executor may not have stored."""
 
 import base64
 import contextlib
 import hashlib
 import json
 import os
+from pathlib import Path
 
 from ._protocol import Message
 
@@ -35,6 +36,12 @@ def write_acknowledgement(request: Message, workspace: str, generation: int) -> 
     value = f"{workspace} {generation}".encode()
     with contextlib.suppress(OSError):
         os.setxattr(base64.b64decode(request["directory"]), "user.snapws.acknowledged", value)
+
+
+def write_ttl_removal(directory: Path, mount_id: str) -> None:
+    """Record that the mount must not expire. After a failure its TTL ends it, as if this process had died."""
+    with contextlib.suppress(OSError):
+        os.setxattr(directory, "user.snapws.kept", mount_id.encode())
 
 
 def _set_attribute(directory: bytes, record: Message) -> None:

@@ -16,6 +16,7 @@ from . import _operations as operations
 from . import errors
 from ._blocking import run_blocking
 from ._protocol import Operation, ReadSettings, Settings, Shielded, UnimplementedCallError
+from ._request_record import write_ttl_removal
 from .results import MountInfo
 
 _RENEWALS_PER_TTL = 4
@@ -74,10 +75,12 @@ class Scope:
                 pass  # The executor is not accepting renewals, so the TTL is not running.
 
     def remove_ttl(self) -> Operation[None]:
-        """Hand the mount over to the caller. After a failure the TTL ends it, as if this process had died."""
+        """Hand the mount over to the caller."""
         if self.info.ttl:
-            with contextlib.suppress(errors.SnapwsError):
+            try:
                 yield from operations.renew(self.info.path, ttl=0)
+            except errors.SnapwsError:
+                write_ttl_removal(self.info.path, self.info.mount_id)
 
     def enter(self, *, needs_ttl: bool) -> Operation[None]:
         """Start a with block. needs_ttl gives a mount without one the default TTL."""

@@ -1,0 +1,44 @@
+package writeback
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestUnansweredRenewalOrDrainHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
+	lossyClient, r := newClientWithoutReplies(t, cluster), newWorkspace(t, cluster, "").mount(0, "")
+	_, err := lossyClient.SetTTL(t.Context(), r.Path, time.Hour)
+	requireCode(t, err, client.ErrOutcomeUnknown)
+	_, err = lossyClient.SetDraining(t.Context(), true)
+	requireCode(t, err, client.ErrOutcomeUnknown)
+}
+
+func TestMountThatIsKeptWhileItsExecutorIsDownLosesItsTTL(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w, executor := newWorkspace(t, cluster, ""), cluster.Executors[0]
+		options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Mount: client.MountOptions{OnExpiry: client.ExpiryDiscard}}
+		result, err := executor.Client.Run(t.Context(), w.name, options, func(ctx context.Context, mount client.Mount) error {
+			runShell(t, mount.Path, "echo 1 > work")
+			_, err := executor.Client.SetTTL(ctx, mount.Path, time.Second)
+			executor.Kill()
+			return err
+		})
+		require.Error(t, err)
+		executor.Restart()
+		testcluster.WaitUntil(t, "the mount has no TTL", func() bool {
+			mounts := w.listMounts()
+			require.Len(t, mounts, 1)
+			return mounts[0].TTLSeconds == 0
+		})
+		require.FileExists(t, filepath.Join(result.KeptPath, "work"))
+	})
+}
