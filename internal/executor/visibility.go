@@ -37,7 +37,7 @@ func checkVisibleToCaller(ctx context.Context, directory string) error {
 // checkCallerHasNoOtherFiles returns an error if the caller has files in another directory at a mount's path. A caller that lacked the path
 // at the mount may have created it since, and would take "no changes" for its work being saved. A mount socket identifies its mount itself.
 func checkCallerHasNoOtherFiles(ctx context.Context, directory string) error {
-	if ctx.Value(mountSocketKey{}) != nil {
+	if !hasCaller(ctx) || ctx.Value(mountSocketKey{}) != nil { // An expiry has no caller.
 		return nil
 	}
 	caller := getCaller(ctx)
