@@ -7,17 +7,31 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 1. [A file that an editor replaced and the run then moved is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
 
-- **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps under half of the old content. On the overlay backend also a file that is rewritten in place and then moved onto a saved output of another name (P1, X37).
+- **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps at most half of the old content, or `r` is created again. On the overlay backend also a file that is rewritten in place and then moved onto a saved output of another name (P1, X37).
 - **Cause:** The result has the same inodes, bytes and times as a build that deletes its input, whose output must be omitted.
 - **Why no fix:** It needs a record of each rename, which neither backend has. Every other kind of move is now found by its inode.
 - **Test:** `TestReplacedAndMovedFileIsLost` in `test/knownbugs`, as an expected failure.
 
+### 33. [A merge deletes a file that another run moved into an output directory](bugs/merge-deleted-a-file-moved-into-outputs.md)
+
+- **Trigger:** One run moves a file to `pkg/build/` under a new name, edits it and commits. Another runs `rm -r pkg` and commits with `--merge`: exit 0 (P1).
+- **Cause:** Storage does not record which regenerable files were moved there.
+- **Suggested fix:** Record that in the entry. A conflict for every such file would refuse the deletion of a package that another run imports.
+- **Test:** `TestMergeDeletesAFileThatUpstreamMovedIntoOutputs` in `test/knownbugs`, as an expected failure.
+
 ### 2. [Unsaved writes are lost, and the mount can only be discarded](bugs/full-disk-loses-writes-of-a-volume.md)
 
-- **Trigger:** Another program fills the executor's disk under an overlay mount that has a size limit, as each has by default.
+- **Trigger:** Another program fills the executor's disk under an overlay mount that has a size limit, as each has by default. A limit on a higher Btrfs quota group acts the same.
 - **Cause:** The volume is an ext4 in a sparse file, which has accepted writes that it cannot store (M8). Nothing wrong is committed.
-- **Suggested fix:** Allocate every block that ext4 may choose, or use project quotas. The bug's file says why neither was done.
+- **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
+
+### 32. [`put` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
+
+- **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. The `put` exits 0 (P3, W3). `watch --after N` likewise follows the successor.
+- **Cause:** The request has only a name and a number.
+- **Suggested fix:** Let callers pass the workspace's ID from `cat` to `put`. No rule on today's request can tell the two callers apart.
+- **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.
 
 ### 5. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
@@ -33,22 +47,22 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** Overwrite a segment under a complete overlay mount, and read the file (P2). `mounts` reports that and `commit` refuses, unless the damage changed no timestamp, or was repaired with its modification time.
 - **Cause:** The kernel reads segments directly, and verifies nothing.
-- **Suggested fix:** fs-verity on complete segments, where the file system has it.
+- **Why no fix:** Only the kernel could verify a complete mount's reads, and fs-verity cannot cover a growing segment. The immutable flag also keeps the cache from being deleted.
 - **Test:** `TestRunningMountReadsADamagedSegment` in `test/knownbugs`, as an expected failure.
 
 ### 7. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
-- **Trigger:** A file was written after the mount's last commit and not synced, and is left empty (if new) or as a prefix. Or its writeback failed while the executor was dead.
-- **Cause:** An empty new file, or a prefix that is no shorter than the saved file, looks like the run's edit. The kernel reports a writeback error only until some program has seen it.
-- **Suggested fix:** Refuse every uncommitted change after an unclean shutdown, until the caller confirms it.
-- **Test:** None. What a power loss leaves depends on the timing of writeback.
+- **Trigger:** After a power loss, a torn file is renamed or has its mode changed before the commit. Or it was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
+- **Cause:** Any new ctime counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
+- **Why no fix:** An earlier version has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the ctime.
+- **Test:** `TestModeChangeAcceptsATornFile` in `test/fault`, as an expected failure.
 
 ### 8. [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
-- **Trigger:** A script's output is committed beside another run's change of its input, or `commit --path` saves an output without its source.
-- **Cause:** An undeclared output looks exactly like a source, and `commit --path` does not compare an output with the unsaved changes of its prerequisites.
-- **Suggested fix:** Three general rules were tried and fail (`journal/modification-times.md`). For `commit --path`, save a build target with an old time if a prerequisite stays unsaved.
-- **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent`, `TestOutputCommittedWithoutItsSourceLooksCurrent` in `test/knownbugs`, as an expected failure.
+- **Trigger:** A script's undeclared output is committed beside another run's change of its input.
+- **Cause:** An undeclared output looks exactly like a source.
+- **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
+- **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
 
 ### 9. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
@@ -56,13 +70,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin. Only an equal file links the two (Q5).
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
 - **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
-
-### 10. [A purge overlooks files that an unmount kept](bugs/unmount-keeps-foreign-files.md)
-
-- **Trigger:** A copy mount has old or unreadable entries of another user than its owner. `unmount` keeps them, and only logs that.
-- **Cause:** The executor deletes only what the owner may, and then drops the mount's record (Q4, Q5).
-- **Suggested fix:** Return the kept path, and list it in `remaining` until it is gone.
-- **Test:** None. The tester's own case is fixed, and this remainder is known from the code.
 
 ### 11. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
@@ -92,11 +99,11 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Only a private tmpfs over every ancestor makes the path independent of the host, and files that the command creates in those, such as `/tmp`, would vanish with it.
 - **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
 
-### 15. [After a reboot, an overlay mount is an empty directory](bugs/unrecovered-mount-is-empty.md)
+### 15. [After a reboot, an overlay mount is an empty directory for root](bugs/unrecovered-mount-is-empty.md)
 
 - **Trigger:** Its executor has not started yet, or cannot cover the target of a mount that it has not recovered.
-- **Cause:** The mount point is a plain directory (P2). The executor covers it at its start, unless it is itself a mount point or on a full disk.
-- **Suggested fix:** Make the covered directory inaccessible when the mount is made.
+- **Cause:** The mount point is a plain directory (P2). Its mode denies other users, and the executor covers it at its start, unless it is itself a mount point or on a full disk.
+- **Why no fix:** No mode binds root, and the kernel mounts a directory only on a directory.
 - **Test:** `TestMountIsEmptyBeforeTheExecutorStarts` in `test/knownbugs`, as an expected failure.
 
 ### 16. [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
@@ -106,62 +113,40 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** None is known without privilege. Compare the devices of all processes' descriptors for the second case.
 - **Test:** `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs`, as an expected failure.
 
-### 17. [`cleanup` unmounts the mount of a live run](bugs/cleanup-unmounts-a-run-without-a-ttl.md)
-
-- **Trigger:** A `run --ttl 0` is older than `--older-than`, has no changes, and has no file or working directory in its mount.
-- **Cause:** Without a TTL, nothing tells the executor that the run lives (M30).
-- **Suggested fix:** Let `run` keep a descriptor of the mount's root open until it commits.
-- **Test:** `TestCleanupUnmountsALiveRunWithoutATTL` in `test/knownbugs`, as an expected failure.
-
-### 18. [A different request with a used request ID is replayed, not refused](bugs/reused-request-id-is-not-refused.md)
-
-- **Trigger:** `create` repeats an ID with another `--from` directory, or `commit` with other preconditions. It exits 0 with the first result and `replayed: true`.
-- **Cause:** The comparison with the first request covers neither the source directory nor the preconditions (V10).
-- **Suggested fix:** Record both with the result, and compare them.
-- **Test:** `TestCreateFromAnotherDirectoryIsReplayed` in `test/knownbugs`, as an expected failure.
-
 ### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.
-- **Suggested fix:** None is known short of copying every file, which the copy backend does.
+- **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
+
+### 34. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
+
+- **Trigger:** The machine loses power within about 3 s of a mount on the copy backend. The files stay.
+- **Cause:** The copy is flushed in the background, so untouched files may be truncated (M6, M9).
+- **Suggested fix:** Flush before `mount` returns.
+- **Test:** `TestNewCopyCannotCommitASyncedFileAfterAPowerLoss` in `test/fault`, as an expected failure.
 
 ### 22. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
-- **Trigger:** Empty a file, sync, reboot, and `commit`. A copy on another file system than ext4, XFS or Btrfs, or without sysfs, also takes a new mount namespace for a reboot.
-  Or mount, let another program's writeback fail on that file system, and mount again within 10 s (M8, X1).
-- **Cause:** Such a file looks torn. `clearOldError` runs at most once in 10 s for a device.
-- **Suggested fix:** Consume the old error for each new mount. The bug's file says why a record of a clean shutdown was rejected.
-- **Test:** None. The second case needs a failing device within a time window, and the first is the check's intended behavior.
+- **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
+- **Cause:** Only a stopping executor records that a shared file system was flushed. `clearOldError` runs at most once in 10 s for a device.
+- **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
+- **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
 
-### 23. [A resumed checkpoint conflicts where its original merges](bugs/resumed-mount-cannot-merge.md)
+### 35. [A paused device server stalls complete mounts](bugs/paused-device-server-stalls-mounts.md)
 
-- **Trigger:** `rebase --live`, and append to a file. Another commit appends, and the retention passes. `checkpoint`, and resume on another executor: `commit --merge union` exits 3 (CP4).
-- **Cause:** A live rebase pins nothing, and only the original's cache has the common ancestors.
-- **Suggested fix:** Store them in the checkpoint.
-- **Test:** `TestCheckpointAfterCollectionLacksTheAncestorOfALiveRebase` in `test/knownbugs`, as an expected failure.
+- **Trigger:** The server is stopped or frozen while a `--lazy` mount of the same workspace is incomplete.
+- **Cause:** A download reports each range to the server with a blocking send.
+- **Suggested fix:** Queue and merge the reports in the executor.
+- **Test:** `TestPausedDeviceServerStallsACompleteMount` in `test/ondemand`, as an expected failure.
 
-### 24. [A mount within its size limit cannot be rebased or resumed](bugs/moved-files-exceed-the-size-limit.md)
+### 27. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
-- **Trigger:** It has a large sparse file, or a second hard link to a large file of its base.
-- **Cause:** The new mount gets a dense copy of each changed file, and gives a `no_space` that no retry ends (Q8).
-- **Suggested fix:** Keep holes, and exempt every link.
-- **Test:** `TestRebaseWritesASparseFileDensely` in `test/knownbugs`, as an expected failure.
-
-### 25. [Mounts and rebases fail with `no_space` in a cache that has room](bugs/cache-and-limit-refusals.md)
-
-- **Trigger:** A mount that is rebased often fills a small cache with dead segments.
-- **Cause:** `Pin.Attach` pins every current segment (K5, K6).
-- **Suggested fix:** Pin only the segments that the tree uses.
-- **Test:** `TestRebasedMountPinsDeadSegments` in `test/knownbugs`, as an expected failure.
-
-### 27. [A command outlasts `--timeout` or SIGTERM](bugs/commands-outlast-their-bounds.md)
-
-- **Trigger:** `ls`, or a command with `2>&1`, writes to a stalled pipe. A paused executor adds 5 s to `mount` and 10 s to `run`. Silent storage ends a commit after 26 s, not 20. A stalled import keeps a stopped executor's process.
-- **Cause:** Results and errors are written without a bound; the clean-up after a cancelled mount has its own timeout; retry loops check their limit only between attempts; and the kernel waits for a FUSE source (A6, A7, A20).
-- **Suggested fix:** Bound those writes, keep a part of `--timeout` for the clean-up, and give each call one outage deadline.
-- **Test:** `TestMountOutlastsItsTimeoutWhileTheExecutorIsPaused` in `test/knownbugs`, as an expected failure.
+- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
+- **Cause:** The kernel keeps a thread until FUSE answers it.
+- **Suggested fix:** Read sources in a child process.
+- **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
 ### 28. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
@@ -169,6 +154,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The mount's directory is the run's mount point, and `run` holds it open.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
+
+### 36. [The cache exceeds `--cache-size`](bugs/manifest-exceeds-the-cache-size.md)
+
+- **Trigger:** Mounts fill the cache, and another workspace's manifest is larger than 1/32 of its size.
+- **Cause:** Manifests are written without a reservation (K3).
+- **Suggested fix:** Reserve their size.
+- **Test:** `TestManifestTakesTheCacheBeyondItsSize` in `test/knownbugs`, as an expected failure.
 
 ### 31. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
 

@@ -22,4 +22,4 @@ A clean reboot, after which a synced file that looked torn was refused too, is n
 Another program's failed write within 10 s before a new mount there still counts against it. Only `syncfs` consumes that error, and one for each mount waits for all programs' dirty data,
 which took 0.1 to 15 s on a loaded machine.
 
-**Tests.** `test/fault/tornfiles_test.go`.
+**Tests.** `test/fault/tornfiles_test.go`. `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` shows the first open case, as an expected failure.

@@ -15,3 +15,4 @@
 - **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off. Not measured.
 - **Open:** An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source.
   The clean-up of an executor that answers probes still gets 5 s for each call.
+  `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs` shows the first, as an expected failure.

@@ -13,3 +13,4 @@ A conflict for every output there would refuse the deletion of a package wheneve
 **Cost.** A clean beside a concurrent build is not saved. A merge that meets a deleted output reads upstream's whole change list. Not measured.
 
 **Test.** `TestDeletedOutputDirectoryKeepsAFileThatUpstreamMovedThere` in `test/writeback`.
+`TestMergeDeletesAFileThatUpstreamMovedIntoOutputs` in `test/knownbugs` shows the open case, as an expected failure.

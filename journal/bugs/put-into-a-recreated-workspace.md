@@ -7,3 +7,4 @@
 - **Why no fix:** A caller that has read the successor sends the same bytes, so any rule on this request either accepts both or refuses both. Refusing both, while a deleted workspace of that name has a generation N,
   would stop every `put` of an existing program after a workspace is reset, for up to the retention. Continuing the numbers would break the promise that a new workspace has generation 1.
   Callers would have to pass the ID from `cat` to `put`, which protects only programs that are changed. Nothing was built.
+- **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.

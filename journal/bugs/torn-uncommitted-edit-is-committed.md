@@ -22,4 +22,4 @@ writes back, and then `b`, which the power loss undoes. Both can leave the same 
 - Any change of the ctime after the reboot, also by a rename or `chmod`, counts as the run's acceptance, as `touch -a` does.
 - On a shared file system, a writeback error that another program's `syncfs` has seen while the executor was dead. The kernel keeps no record of it.
 
-**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation` and `TestLiveRebaseRefusesATornFile` in `test/fault`.
+**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation` and `TestLiveRebaseRefusesATornFile` in `test/fault`. `TestModeChangeAcceptsATornFile` shows an open case, as an expected failure.
