@@ -16,12 +16,15 @@
 **Fix.** One search serves both kinds of rule (`movesearch.go`), and the inode decides. Every mount knows the inodes of its saved files, and an overlay's redirect names a base file's source.
 A rebase, a checkpoint and `commit --path` record all targets of moves, whatever the rules, and a new mount records the inodes that it gave them. Content is compared only for a deleted file whose inode is gone.
 
+An output that moves out of a directory which the run rebuilt is still omitted, with its deletion. The property test found that a rebase could then drop the target alone; it now restores the source.
+
 **Rejected.** Saving every regenerable file of a commit that deletes a source, with an old time, needs no inference. But it does nothing for exclude rules, it saves a part of a build beside upstream's,
 possibly without its `CACHEDIR.TAG`, and a tool that reads no times would take those outputs for current. That would affect every run that deletes a file and builds.
 
 **What cannot be told.** `sort r > t; mv t r; mv r build/r` and `sort r > t; mv t build/r; rm r` leave the same inodes, bytes and times, and the second is a build whose output must be omitted.
 So a file that an editor replaced counts as moved only if its old path is deleted and it keeps more than half of its content. Likewise `mv a a.bak; echo new > a` is what `sed -i.bak` does, so that backup stays excluded.
-An overlay records no source for a base file that is written before its first rename. On top of a saved output such a file looks like that output's rebuild, and needs its name or half of its content.
+An overlay records no source for a base file that is written before its first rename. Its access time, which a `noatime` mount leaves at the base's modification time, stands in for that.
+If that time is set, or equals that of the output which the file replaces, the file looks like that output's rebuild, and needs its name or half of its content.
 Telling those apart needs a record of each rename, which neither backend has.
 
 **Cost.** A copy mount makes one `statx` call for each file, and a commit one for each changed file, also without rules. A rebase or resume with changed saved files captures the new mount once.

@@ -54,6 +54,7 @@ func TestMovedFileStaysSaved(t *testing.T) {
 		"replaced by another move":     {"", nil, "mv r build/r; echo x > build/r; echo y >> q; mv q r", "build/r"},
 		"rewritten over an output":     {"", nil, "echo x > r; mv r build/d/r", "build/d/r"},
 		"edited over another output":   {"", nil, "echo x >> r; mv r build/output", "build/output"},
+		"rotated over an output":       {"", nil, "echo x > r; mv r build/output; echo new > r", "build/output"},
 		"moved over an output":         {"", nil, "mv r build/output; echo x > build/output", "build/output"},
 		"between regenerable paths":    {"mv r build/r", commit, "mkdir dist; mv build/r dist/r", "dist/r"},
 		"rule added before a rebase":   {"mkdir later; mv r later/r", addRule, "", "later/r"},
@@ -65,7 +66,8 @@ func TestMovedFileStaysSaved(t *testing.T) {
 		"target committed first":       {"mkdir -p p/build; mv r p/build/r", commitPath("p"), "", "p/build/r"},
 	} {
 		tests[name] = func(t *testing.T, cluster *testcluster.Cluster) {
-			w := newWorkspace(t, cluster, "mkdir -p build/d; seq 99 > r; seq 200 299 > q; echo 1 > build/output; echo 2 > build/d/r").setRules(moveRules)
+			w := newWorkspace(t, cluster, "mkdir -p build/d; seq 99 > r; seq 200 299 > q; echo 1 > build/output; echo 2 > build/d/r; touch -d 2020-01-01 r")
+			w.setRules(moveRules)
 			r := w.mount(0, c.first)
 			if c.step != nil {
 				r = c.step(w, r)
@@ -94,9 +96,10 @@ func TestConcurrentBuildsThatMoveFilesDoNotConflict(t *testing.T) {
 			{"run=own; " + rotate, "run=upstream; " + rotate},
 			{"mv r s; cp s build/copy", "cp r build/copy"},
 			{"ln r build/copy; echo x >> r", "cp r build/copy"},
+			{"rm output; echo 2 > build/output", "echo 3 > build/output"},
 			{"rm r; sed -i s/1/2/ q; echo 2 | tee build/output build/new", "echo 3 | tee build/output build/new"},
 		} {
-			w := newWorkspace(t, cluster, "mkdir build; seq 99 > r; echo 1 | tee q build/output").setRules(moveRules)
+			w := newWorkspace(t, cluster, "mkdir build; seq 99 > r; echo 1 | tee q output build/output; touch -d 2020-01-01 output").setRules(moveRules)
 			r := w.mount(0, c[0])
 			w.change(c[1])
 			upstream := w.readHead()
@@ -105,6 +108,26 @@ func TestConcurrentBuildsThatMoveFilesDoNotConflict(t *testing.T) {
 				require.True(t, !strings.HasPrefix(path, "build/") || content == upstream[path], "%s after %s", path, c[0])
 			}
 		}
+	})
+}
+
+func TestOmittedMoveOfAnOutputKeepsItsSource(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const base = "mkdir -p build/d; echo kept > build/d/a; echo r > r"
+		w := newWorkspace(t, cluster, base).setRules(moveRules)
+		r := w.mount(0, "mkdir dist; echo 1 > dist/output")
+		w.change("echo 1 > other")
+		r.commit(plain)
+		r.execute("mv build/d/a dist/a; rmdir build/d; echo 1 > build/output").rebase(client.RebaseOptions{})
+		r.commit(plain)
+		require.Equal(t, files{"build/d/a": "kept\n", "build/output": "1\n", "r": "r\n", "other": "1\n"}, w.readHead())
+
+		// The second move overwrites the first one's source, so both are saved.
+		w = newWorkspace(t, cluster, base).setRules(moveRules)
+		r = w.mount(0, "mv build/d/a build/b; mv r build/d/a; echo 1 > build/output")
+		w.change("echo 1 > other")
+		r.commit(plain)
+		require.Equal(t, files{"build/d/a": "r\n", "build/b": "kept\n", "other": "1\n"}, w.readHead())
 	})
 }
 
@@ -148,8 +171,8 @@ type movedFile struct {
 	path string
 	// isOutput says that a commit has saved it at a regenerable path, so that its later changes may be omitted.
 	isOutput bool
-	// isReplaced says that an editor gave it a new inode, so that only its content identifies it. isWritten says that it was edited in place.
-	isReplaced, isWritten bool
+	// isReplaced says that an editor gave it a new inode, so that only its content identifies it.
+	isReplaced bool
 	// needsInode says that its content or its old path no longer shows the move.
 	needsInode bool
 }
@@ -176,7 +199,7 @@ func TestRandomMovesLoseNoFile(t *testing.T) {
 
 func checkRandomMoves(t *testing.T, cluster *testcluster.Cluster, random *rand.Rand) {
 	h := &moveHistory{random: random, canLive: canCreateCgroups()}
-	script := "mkdir build src; for i in $(seq 0 29); do echo $i > build/output$i; done"
+	script := "mkdir build src; for i in $(seq 0 29); do echo $i > build/output$i; done; touch -d 2020-01-01 build/*"
 	for index := range 6 {
 		h.files = append(h.files, &movedFile{path: fmt.Sprint([]string{"", "src/"}[index%2], "file", index)})
 		script += fmt.Sprintf("; seq -f 'file %d line %%g' 40 > %s", index, h.files[index].path)
@@ -224,10 +247,9 @@ func (h *moveHistory) changeFile(step int, file *movedFile) {
 	switch action := h.random.IntN(8); {
 	case action == 0 && !file.isOutput:
 		h.execute("echo %d >> %s", step, file.path)
-		file.isWritten = true
 	case action == 1 && !file.isOutput && !file.isReplaced:
 		h.execute("seq -f 'step %d line %%g' 40 > %s", step, file.path)
-		file.isWritten, file.needsInode = true, true
+		file.needsInode = true
 	case action == 2 && !file.isOutput && !file.needsInode:
 		h.execute("sed -i '1i step %d' %s", step, file.path)
 		file.isReplaced = true
@@ -236,7 +258,7 @@ func (h *moveHistory) changeFile(step int, file *movedFile) {
 	default:
 		name, source := fmt.Sprint("moved", step), file.path
 		targets := []string{name, name + ".bak", "old/d/" + name, "build/" + name, "dist/d/" + name, "later/" + name}
-		if !file.isWritten && !file.isReplaced {
+		if !file.isReplaced {
 			targets = append(targets, fmt.Sprint("build/output", step))
 		}
 		file.path = targets[h.random.IntN(len(targets))]

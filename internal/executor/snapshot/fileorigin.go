@@ -17,6 +17,9 @@ type FileOrigin struct {
 	BaseID DirectoryID
 	// IsCopiedUp marks a file of an overlay's base that has no BaseID, because its data was copied up before any rename.
 	IsCopiedUp bool
+	// BaseModifiedNanos is the modification time that such a file has in the base, unless the run has set its access time.
+	// A base file's two times are equal, a copy-up keeps them, and a mount never updates the access time.
+	BaseModifiedNanos int64
 }
 
 // Matches reports whether the file is the one that has fileID.
@@ -62,7 +65,7 @@ func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
 		if length, _ := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.redirect", redirect[:]); length > 0 || n.isMetacopy {
 			result.BaseID = c.findBaseFileID(path, string(redirect[:max(length, 0)]))
 		}
-		result.IsCopiedUp = result.BaseID == 0 && stat.Nlink == 1
+		result.IsCopiedUp, result.BaseModifiedNanos = result.BaseID == 0 && stat.Nlink == 1, convertToNanos(stat.Atim)
 	})
 	return result
 }

@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -142,7 +143,7 @@ func (s *moveSearch) listMissing() []manifest.Entry {
 }
 
 // matchInodes finds the renamed files. It returns the other changes that are files of an overlay's base.
-func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []change) {
+func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []copiedUpFile) {
 	sourcesByID := map[snapshot.DirectoryID]manifest.Entry{}
 	for _, source := range sources {
 		sourcesByID[s.getSavedDirectoryID(source.Path)] = source
@@ -159,7 +160,7 @@ func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []change) {
 		}
 		switch {
 		case !isKnown && origin.IsCopiedUp:
-			copiedUp = append(copiedUp, c)
+			copiedUp = append(copiedUp, copiedUpFile{c, origin.BaseModifiedNanos})
 		case !isKnown || source.Path == c.after.Path:
 		case s.capture.Tree.Get(source.Path).Kind != manifest.File || s.capture.FindFileOrigin(source.Path).ID != origin.ID: // Otherwise it is a hard link.
 			candidates = append(candidates, candidateMove{source, c})
@@ -169,36 +170,46 @@ func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []change) {
 	return copiedUp
 }
 
-// matchCopiedUp handles the files of an overlay's base that were written before any rename, so that their sources are unknown.
-// One at a new path was moved, and gets the source that keeps it saved. One that replaces an output was moved if a missing file has its name.
-func (s *moveSearch) matchCopiedUp(copiedUp []change) {
+// A copiedUpFile is a changed file of an overlay's base that was written before any rename, so that only its time there tells its source.
+type copiedUpFile struct {
+	change
+	baseModifiedNanos int64
+}
+
+// matchCopiedUp gives each such file at a new path a source, because it was moved for certain. Of those that its time allows, it takes one that keeps it saved.
+// A file in place of a saved one needs the time of a source and not its own. If its time decides nothing, it needs the name of a deleted file.
+func (s *moveSearch) matchCopiedUp(files []copiedUpFile) {
 	var deleted, replaced, outputs []string
-	isReplaced, deletedByName := map[string]bool{}, map[string]string{}
 	for _, source := range s.listUnfound() {
 		switch {
 		case source.Kind != manifest.File:
 		case s.isOutput(source.Path):
 			outputs = append(outputs, source.Path)
 		case s.capture.Tree.Get(source.Path).Kind == manifest.File:
-			replaced, isReplaced[source.Path] = append(replaced, source.Path), true
+			replaced = append(replaced, source.Path)
 		default:
-			deleted, deletedByName[path.Base(source.Path)] = append(deleted, source.Path), source.Path
+			deleted = append(deleted, source.Path)
 		}
 	}
-	sources := slices.Concat(deleted, replaced, outputs)
-	for _, c := range copiedUp {
-		target, source := c.after.Path, ""
-		if _, isMoved := s.moves[target]; isMoved || len(sources) == 0 {
+	getBaseTime := func(path string) int64 { return s.base.Tree().Get(path).ModifiedNanos }
+	sources, sourcesByTime, deletedByName := slices.Concat(deleted, replaced, outputs), map[int64]string{}, map[string]string{}
+	for _, source := range slices.Backward(sources) {
+		sourcesByTime[getBaseTime(source)] = source
+	}
+	for _, source := range deleted {
+		deletedByName[path.Base(source)] = source
+	}
+	for _, file := range files {
+		target, source := file.after.Path, sourcesByTime[file.baseModifiedNanos]
+		hasOwnTime := file.baseModifiedNanos == getBaseTime(target) || file.baseModifiedNanos == file.before.ModifiedNanos
+		switch _, isMoved := s.moves[target]; {
+		case isMoved || len(sources) == 0:
 			continue
-		} else if c.before.Kind != manifest.File {
-			source = sources[0]
-		} else if s.isCovered(c) {
+		case file.before.Kind != manifest.File:
+			source = cmp.Or(source, sources[0])
+		case hasOwnTime && source == "":
+		case hasOwnTime || source == "":
 			source = deletedByName[path.Base(target)]
-		}
-		for length := len(target) - 1; len(deleted) == 0 && source != "" && length > 0 && target[length] != '/'; length-- {
-			if isReplaced[target[:length]] {
-				source = target[:length] // The target is its backup.
-			}
 		}
 		if source != "" {
 			s.moves[target], s.isGuessed[target] = source, true

@@ -37,7 +37,8 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err := l.checkBase(changes); err != nil {
 		return nil, err
 	}
-	if l.isRequiredOutput, err = l.findRequiredOutputs(ctx, capture, changes); err != nil {
+	var omittedMoves map[string]string
+	if l.isRequiredOutput, omittedMoves, err = l.findRequiredOutputs(ctx, capture, changes); err != nil {
 		return nil, err
 	}
 	contents := l.newContentCache(capture)
@@ -83,6 +84,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		}
 	}
 	m.mergeStructure()
+	m.undoDroppedMoves(omittedMoves)
 	if len(m.unresolved) > 0 {
 		advice := ""
 		if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {

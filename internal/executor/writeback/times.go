@@ -78,7 +78,7 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 	if err := c.retainPartialMoves(ctx); err != nil {
 		return err
 	}
-	if c.isRequiredOutput, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
+	if c.isRequiredOutput, _, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
 		return err
 	}
 	touches := c.findTouches(ctx, c.capture)
