@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -65,10 +66,12 @@ func TestErasureCoversAReencodingInProgress(t *testing.T) {
 			resumed, resume := context.WithCancel(t.Context())
 			defer resume()
 			var writes sync.RWMutex
+			earlierFiles := node.Disk.ListFiles()
 			node.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 				if request.Method == http.MethodPut {
 					writes.RLock()
 					defer writes.RUnlock()
+					defer func() { assert.Subset(t, earlierFiles, node.Disk.ListFiles(), "after the write, before any sweep") }()
 					stall := stallingReader(func() { markStalled(); <-resumed.Done() })
 					request.Body = io.NopCloser(io.MultiReader(io.LimitReader(request.Body, stalledByteCount), stall, request.Body))
 				}
@@ -94,7 +97,6 @@ func TestErasureCoversAReencodingInProgress(t *testing.T) {
 			reencoding.Wait()
 			writes.Lock()
 			defer writes.Unlock()
-			require.Empty(t, node.Disk.ListFiles())
 		})
 	}
 }
