@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -84,9 +85,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 
 	local := &replica{nodeID: members[index].GetId(), client: client}
+	config.Packs.Directory = filepath.Join(config.DataDirectory, packstore.DirectoryName)
+	shardFiles, _ := os.ReadDir(config.Packs.Directory) // packstore.Open creates a missing directory, and reports any other error.
 	// Open locks the data directory, so it comes before anything else writes there.
 	local.Node, err = consensus.Open(ctx, consensus.Config{
-		NodeID: local.nodeID, DataDirectory: config.DataDirectory, IdentityDirectory: config.IdentityDirectory,
+		NodeID: local.nodeID, DataDirectory: config.DataDirectory, IdentityDirectory: config.IdentityDirectory, HasPacks: len(shardFiles) > 0,
 		InitialMembership: client.GetMembership(), StateMachine: state.NewMachine(), NormalizeValue: state.NormalizeValue, Client: httpClient,
 	})
 	if err != nil {
@@ -104,7 +107,6 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return local.Run(ctx) })
 
 	packClient := packclient.New(httpClient, local, self.Zone)
-	config.Packs.Directory = filepath.Join(config.DataDirectory, packstore.DirectoryName)
 	config.Packs.NodeID, config.Packs.Replica, config.Packs.Client = local.nodeID, local, packClient
 	config.Packs.OnRepaired, config.Packs.GetBlockedBootID = local.ClaimDataDirectory, local.getBlockedBootID
 	packs, err := packstore.Open(config.Packs)

@@ -34,3 +34,18 @@ func TestCommitToForkUploadsTheContentOfALostPack(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, problems)
 }
+
+func TestMajorityThatKeptItsPacksRecoversWithoutAnOverride(t *testing.T) {
+	cluster := startWithPack(t, 3)
+	cluster.Storage[0].Restart() // It has caught up.
+	for _, n := range cluster.Storage {
+		n.Kill()
+	}
+	for _, n := range cluster.Storage[1:] {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.DataDirectory, "raft")))
+	}
+	cluster.StartAll()
+	problems, err := cluster.Executors[0].Client.Verify(t.Context(), "ws")
+	require.NoError(t, err)
+	require.Empty(t, problems)
+}

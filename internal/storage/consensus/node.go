@@ -81,6 +81,8 @@ type Config struct {
 	// to contact. It is ignored once the node is initialized.
 	InitialMembership *pb.Membership
 	StateMachine      StateMachine
+	// HasPacks is that of replica.Options.
+	HasPacks bool
 	// NormalizeValue, if not nil, returns the part of a row's value that state checks compare.
 	NormalizeValue func(key, value []byte) []byte
 	// Client reaches peers at "https://" + address over HTTP/1.1. Its Timeout is not used.
@@ -239,7 +241,7 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	}
 	n.core, err = replica.New(replica.Options{
 		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known,
+		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known, HasPacks: config.HasPacks,
 		Limits: replica.Limits{
 			MessageBytes: 1 << 20, InflightBytes: 2 << 20, ApplyBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20,
 		},

@@ -192,7 +192,8 @@ func (r *Replica) finishPoll() {
 	}
 	if r.hasEmptyMajority(certainIDs) {
 		if r.tick%waitLogTicks == 1 {
-			r.logger.Error("a majority of the voters has no data, so commits may be lost; stop those nodes, and run 'cluster declare-lost' on one that has data")
+			r.logger.Error("this node has no data, and a majority of the voters has no log, so commits may be lost; " +
+				"stop the nodes that report this, and name them in 'cluster declare-lost' on one that has its log")
 		}
 		return
 	}
@@ -201,6 +202,7 @@ func (r *Replica) finishPoll() {
 
 // hasEmptyMajority reports whether this member and most of the other voters, which have all answered, have no log. That exceeds the fault
 // model. Starting would reuse the generations of lost commits without the fence that the override sets for earlier mounts.
+// A member that has packs starts all the same, because the override would discard them.
 func (r *Replica) hasEmptyMajority(voterIDs []uint64) bool {
 	voterIDs = slices.Compact(slices.Sorted(slices.Values(voterIDs)))
 	voterIDs = slices.DeleteFunc(voterIDs, r.isRemoved)
@@ -210,7 +212,7 @@ func (r *Replica) hasEmptyMajority(voterIDs []uint64) bool {
 			emptyCount++
 		}
 	}
-	return r.raft == nil && r.log.last.GetIndex() == 0 && 2*emptyCount > len(voterIDs)
+	return r.raft == nil && !r.hasPacks && r.log.last.GetIndex() == 0 && 2*emptyCount > len(voterIDs)
 }
 
 // setFence sets P, and starts Raft in a term above T if it is stopped.

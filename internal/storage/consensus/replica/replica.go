@@ -46,6 +46,8 @@ type Options struct {
 	Log     *pb.LogState
 	Applied *pb.AppliedState
 	Known   *pb.KnownConfiguration
+	// HasPacks says that the member stores data outside its log and state.
+	HasPacks bool
 }
 
 // Message travels between members and may be lost, duplicated, delayed or reordered.
@@ -101,6 +103,7 @@ type Replica struct {
 	random     *rand.Rand
 	logger     *slog.Logger
 	limits     Limits
+	hasPacks   bool
 
 	raft     *raft.RawNode // nil until recovery permits Raft to start
 	log      *raftLog
@@ -126,7 +129,7 @@ type Replica struct {
 func New(options Options) (*Replica, error) {
 	r := &Replica{
 		id: options.ID, bootID: options.BootID, random: options.Random, logger: options.Logger,
-		limits: options.Limits, applied: options.Applied, known: options.Known,
+		limits: options.Limits, applied: options.Applied, known: options.Known, hasPacks: options.HasPacks,
 		peers: map[uint64]*peer{}, addresses: map[uint64]string{},
 	}
 	var err error
