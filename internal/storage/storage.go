@@ -96,7 +96,9 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("open the log in %q: %w", config.DataDirectory, err)
 	}
 	// Any other failure to read the state is left to recovery.
-	retentionErr := local.ReadState(func(view *state.View) error { return view.CheckRestoredRetention(config.Retention) })
+	retentionErr := local.ReadState(func(view *state.View) error {
+		return view.CheckRestoredRetention(config.Retention, local.GetLoadedLastIndex())
+	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if apierror.HasCode(retentionErr, apierror.InvalidArgument) {

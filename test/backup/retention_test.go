@@ -29,7 +29,7 @@ func TestRestoredNodeRefusesARetentionThatFreesHistory(t *testing.T) {
 
 	restored.StartAll()
 	scanGeneration(t, restored, "ws", 1)
-	node.Stop()
+	node.Kill() // Its state on disk may still be the backup's.
 	node.Argv = append(node.Argv, "--retention=0s")
 	node.Start()
 	node.WaitReady()

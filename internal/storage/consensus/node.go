@@ -146,13 +146,14 @@ type Node struct {
 
 	downloadWarnings rate.Sometimes
 
-	stateMutex     sync.Mutex // serializes apply and the installation of a snapshot
-	unflushedBytes int
-	applied        atomic.Pointer[appliedVersion]
-	status         atomic.Pointer[statusVersion]
-	known          atomic.Pointer[pb.KnownConfiguration]
-	downIDs        atomic.Pointer[[]uint64]
-	hasOwnerFile   atomic.Bool
+	stateMutex      sync.Mutex // serializes apply and the installation of a snapshot
+	unflushedBytes  int
+	applied         atomic.Pointer[appliedVersion]
+	status          atomic.Pointer[statusVersion]
+	known           atomic.Pointer[pb.KnownConfiguration]
+	downIDs         atomic.Pointer[[]uint64]
+	hasOwnerFile    atomic.Bool
+	loadedLastIndex uint64
 }
 
 // appliedVersion is the visible state's position. superseded is closed when the state advances.
@@ -249,7 +250,7 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.transport = newTransport(n, clusterID)
+	n.transport, n.loadedLastIndex = newTransport(n, clusterID), logState.GetLast().GetIndex()
 	n.known.Store(known)
 	n.publishStatus(replica.Status{})
 	n.publishApplied(applied)
@@ -343,6 +344,9 @@ func (n *Node) WrapRefusal(refuse http.Handler) http.Handler {
 		}
 	})
 }
+
+// GetLoadedLastIndex returns the index of the last entry that Open found in the log. After a crash the state can be far behind it.
+func (n *Node) GetLoadedLastIndex() uint64 { return n.loadedLastIndex }
 
 // Status returns the node's current view, without locking.
 func (n *Node) Status() Status {

@@ -8,10 +8,10 @@ import (
 )
 
 // CheckRestoredRetention fails if the state is that of a backup, with no entry since, and a retention shorter than the backup's would free history at once.
-func (v *View) CheckRestoredRetention(retention time.Duration) (err error) {
+func (v *View) CheckRestoredRetention(retention time.Duration, lastLogIndex uint64) (err error) {
 	defer catchFailure(&err)
 	global := v.getGlobal()
-	if global.FenceIndex == 0 || global.Index != global.FenceIndex || int64(retention) >= global.RetentionNs {
+	if global.FenceIndex == 0 || max(global.Index, lastLogIndex) != global.FenceIndex || int64(retention) >= global.RetentionNs {
 		return nil
 	}
 	isFreedEarly := func(clock int64) bool {
