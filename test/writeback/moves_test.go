@@ -51,6 +51,7 @@ func TestMovedFileStaysSaved(t *testing.T) {
 		"edited beside an excluded":    {"", nil, "sed -i.bak 1d r; mkdir old; mv r old/r", "old/r"},
 		"rotated":                      {"", nil, "echo x >> r; mv r build/r.1; echo new > r", "build/r.1"},
 		"rotated to an excluded path":  {"", nil, "echo x >> r; mkdir old; mv r old/r; echo new > r", "old/r"},
+		"rotated to a longer name":     {"", nil, "mv r results.bak; echo new > r", "results.bak"},
 		"replaced by another move":     {"", nil, "mv r build/r; echo x > build/r; echo y >> q; mv q r", "build/r"},
 		"rewritten over an output":     {"", nil, "echo x > r; mv r build/d/r", "build/d/r"},
 		"edited over another output":   {"", nil, "echo x >> r; mv r build/output", "build/output"},

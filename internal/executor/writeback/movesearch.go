@@ -98,9 +98,10 @@ func (s *moveSearch) isOutput(path string) bool {
 	return !s.isRetained(path) && s.isRegenerableIn(path, s.savedTree)
 }
 
-// isBackupName reports whether target is named as an editor's backup of source would be.
+// isBackupName reports whether target is named as an editor's backup of source would be, such as a.bak or a~.
 func isBackupName(target, source string) bool {
-	return strings.HasPrefix(target, source) && path.Dir(target) == path.Dir(source)
+	suffix, hasPrefix := strings.CutPrefix(target, source)
+	return hasPrefix && strings.IndexAny(suffix, ".~-_") == 0 && !strings.Contains(suffix, "/")
 }
 
 // addMove records a target. The edited version of a file may be somewhere else than its backup.
