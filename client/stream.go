@@ -51,11 +51,22 @@ func copyStream[Request proto.Message, Response any](ctx context.Context, c *Cli
 
 // upload runs a client-streaming mutation, whose first message is request. content may be nil.
 // The executor changes nothing without the last message, so only a failure after that leaves the outcome unknown.
+// After an error it rewinds a content that can seek, so that a repeat sends the same bytes.
 func upload[Response any](ctx context.Context, c *Client,
 	method func(context.Context) (*connect.ClientStreamForClientSimple[pb.UploadRequest, Response], error), content io.Reader, request *pb.UploadRequest,
-) (*Response, error) {
+) (_ *Response, resultErr error) {
 	var readErr error
 	var isComplete bool
+	if seeker, ok := content.(io.Seeker); ok {
+		if offset, err := seeker.Seek(0, io.SeekCurrent); err == nil {
+			defer func() {
+				// A read that ctx interrupted still uses content.
+				if resultErr != nil && (readErr == nil || ctx.Err() == nil) {
+					_, _ = seeker.Seek(offset, io.SeekStart) // It had this offset before.
+				}
+			}()
+		}
+	}
 	response, err := mutate(ctx, c, func(ctx context.Context, message *pb.UploadRequest) (*Response, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -103,7 +103,7 @@ type Command struct {
 	// Since version 2. Says what the user asked for, such as `fork of "a"`, and is recorded with request_key.
 	// A repeat with another description is refused. An empty one matches all.
 	RequestDescription string `protobuf:"bytes,8,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
-	// Since version 3. Digests of the user's arguments, which are recorded with request_key unless there are over 256.
+	// Since version 3. Digests of the user's arguments, which are recorded with request_key unless there are over 256 or the commit has no changes.
 	// A repeat is refused if it has one that the first request lacked, unless that recorded none.
 	RequestArguments []uint64 `protobuf:"fixed64,90,rep,packed,name=request_arguments,json=requestArguments,proto3" json:"request_arguments,omitempty"`
 	// The leader sets the next four fields.

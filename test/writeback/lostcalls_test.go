@@ -3,6 +3,7 @@ package writeback
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,4 +42,15 @@ func TestMountThatIsKeptWhileItsExecutorIsDownLosesItsTTL(t *testing.T) {
 		})
 		require.FileExists(t, filepath.Join(result.KeptPath, "work"))
 	})
+}
+
+func TestFailedPutRewindsItsReader(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
+	w, content := newWorkspace(t, cluster, ""), strings.NewReader("content")
+	_, err := w.getClient(0).Put(t.Context(), w.name, "file", content, client.PutOptions{BaseGeneration: w.change("echo 1 > file") - 1})
+	requireCode(t, err, client.ErrConflict)
+	_, err = w.getClient(0).Put(t.Context(), w.name, "file", content, client.PutOptions{BaseGeneration: 2})
+	require.NoError(t, err)
+	require.Equal(t, "content", w.readHead()["file"])
 }

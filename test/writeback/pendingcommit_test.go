@@ -106,3 +106,18 @@ func (r *run) listChangesOnceResolved() []client.Change {
 	})
 	return status.Changes
 }
+
+func TestRunWithTheKeyOfAPendingCommitGivesAFinalAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	w, r := mountWithPendingCommit(t, cluster)
+	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Commit: client.CommitOptions{RequestID: guardedJob.RequestID}}
+	answer, err := r.client.Run(t.Context(), w.name, options, func(context.Context, client.Mount) error { return nil })
+	require.NoError(t, err)
+	require.False(t, answer.Changed)
+	// The repeat sends the command that was sent before the answer, as a slow network would deliver it.
+	result := r.commit(guardedJob)
+	require.Equal(t, []bool{true, false}, []bool{result.Replayed, result.Changed})
+	r.failCommit(plain, client.ErrAlreadyExists)
+	require.Len(t, w.readLog(), 1)
+}

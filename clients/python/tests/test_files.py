@@ -43,3 +43,12 @@ def test_create_from_exported_archive(client: snapws.Client, socket: str, worksp
         result = asyncio.run(snapws.AsyncClient(socket).create_from_tar(copy, archive, request_id="key"))
         assert result.replayed == is_repeat
     assert client.list_files(copy).entries == client.list_files(workspace).entries
+
+
+def test_failed_put_rewinds_its_file(client: snapws.Client, workspace: str) -> None:
+    file = io.BytesIO(b"header content")
+    file.seek(7)
+    client.put(workspace, "file", b"other", base_generation=1)
+    with pytest.raises(snapws.ConflictError):
+        client.put(workspace, "file", file, base_generation=1)
+    assert file.read() == b"content"

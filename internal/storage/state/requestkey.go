@@ -87,7 +87,8 @@ func (t *transaction) recordKeyedResult(r request, result *pb.Result) {
 		result = proto.CloneOf(result)
 		result.RequestDescription = r.RequestDescription
 	}
-	if t.isActive(format.StateVersion3) && len(r.RequestArguments) <= format.MaxRequestArguments {
+	// A commit without changes checks no precondition, and may take the key for a request that has some.
+	if t.isActive(format.StateVersion3) && len(r.RequestArguments) <= format.MaxRequestArguments && r.GetCommit().GetUnchangedGeneration() == 0 {
 		result.RequestArguments = r.RequestArguments
 	}
 	t.set(keys[0], t.encodeResult(result))

@@ -1,6 +1,7 @@
 """The operations that read and write files without a mount."""
 
 import base64
+import contextlib
 import io
 from dataclasses import dataclass
 from datetime import datetime
@@ -88,6 +89,22 @@ def read_patch(workspace: str, from_generation: int, to_generation: int, output:
     yield Call("ReadPatch", request, receive=lambda message: _copy_data(message, output))
 
 
+def _send_upload(method: str, request: Message, upload: BinaryIO) -> Operation[Message]:
+    """After a failure, rewind an upload that can seek, so that a repeat sends the same bytes."""
+    with contextlib.ExitStack() as on_failure:
+        with contextlib.suppress(AttributeError, OSError, ValueError):
+            if upload.seekable():
+                on_failure.callback(_rewind_upload, upload, upload.tell())
+        response: Message = yield Call(method, request, is_mutation=True, upload=upload)
+        on_failure.pop_all()
+    return response
+
+
+def _rewind_upload(upload: BinaryIO, offset: int) -> None:
+    with contextlib.suppress(OSError, ValueError):  # It may have been closed, which must not hide the call's error.
+        upload.seek(offset)
+
+
 def put(
     workspace: str,
     path: StrPath,
@@ -115,10 +132,10 @@ def put(
         "requestKey": request_id,
     }
     upload = io.BytesIO(content or b"") if content is None or isinstance(content, bytes | bytearray) else content
-    return operations._decode_commit((yield Call("Put", {"put": request}, is_mutation=True, upload=upload)))
+    return operations._decode_commit((yield from _send_upload("Put", {"put": request}, upload)))
 
 
 def create_from_tar(workspace: str, archive: BinaryIO, *, request_id: str = "") -> Operation[CreateResult]:
     """Create a workspace from a tar archive, plain or compressed with gzip or zstd."""
     request = {"create": {"workspace": workspace, "requestKey": request_id}}
-    return operations._decode_created((yield Call("CreateFromTar", request, is_mutation=True, upload=archive)))
+    return operations._decode_created((yield from _send_upload("CreateFromTar", request, archive)))
