@@ -49,9 +49,6 @@ type scannedMount interface{ GetScanner() *snapshot.Scanner }
 // prepareCommits does the work of future commits while the runs are working, for one mount at a time, until ctx ends.
 // It changes neither a mount nor the replicated state, so a commit is correct whatever became of it.
 func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
-	if !snapshot.CanUseFanotify() {
-		return // Detecting open files by leases could fail a run's open.
-	}
 	ticker := time.NewTicker(preparationTick)
 	defer ticker.Stop()
 	for {
@@ -61,6 +58,9 @@ func (s *service) prepareCommits(ctx context.Context, uploadsEarly bool) {
 			return
 		}
 		mounts := s.mounts.list()
+		if len(mounts) == 0 || !snapshot.CanUseFanotify() {
+			continue // Detecting open files by leases could fail a run's open.
+		}
 		minInterval := max(minPreparationInterval, time.Duration(len(mounts))*preparationIntervalPerMount)
 		for _, m := range mounts {
 			p := &m.preparation

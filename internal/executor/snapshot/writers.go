@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,14 +22,31 @@ type writerDetector struct {
 	mutexes [64]sync.Mutex
 }
 
-// getWriterDetector returns nil if this process cannot use fanotify so.
-var getWriterDetector = sync.OnceValue(func() *writerDetector {
-	detector, err := openWriterDetector()
-	if err != nil {
-		slog.Debug("using leases to detect open files", "reason", err)
+// getWriterDetector returns nil if this process cannot use fanotify so now.
+var getWriterDetector = cacheWriterDetector(openWriterDetector)
+
+// cacheWriterDetector is sync.OnceValue, but calls open again after EMFILE: a user has few fanotify groups, and other processes may release theirs.
+func cacheWriterDetector(open func() (*writerDetector, error)) func() *writerDetector {
+	var mutex sync.Mutex
+	var logOnce sync.Once
+	var isFinal atomic.Bool
+	var detector *writerDetector
+	return func() *writerDetector {
+		if isFinal.Load() {
+			return detector
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if !isFinal.Load() {
+			var err error
+			if detector, err = open(); err != nil {
+				logOnce.Do(func() { slog.Debug("using leases to detect open files", "reason", err) })
+			}
+			isFinal.Store(!errors.Is(err, unix.EMFILE))
+		}
+		return detector
 	}
-	return detector
-})
+}
 
 func openWriterDetector() (*writerDetector, error) {
 	group, err := unix.FanotifyInit(unix.FAN_CLOEXEC, unix.O_RDONLY)
