@@ -44,7 +44,7 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 | One unmount took 90 s. | | Not reproduced: the unmount of 50,000 new files took 0.5 s, while 8 executors and a bulk writer used the same ext4. |
 | Under overload, runs give up and unmounts fail. | E40 | Outside: it took 750 runs a second, and [the stated limit](../docs/sizing.md) is 500. It was not measured again. [Unbounded reservations](bugs/reservations-block-other-writers.md) are fixed. |
 | Many executors on one file system pile up threads in syncs. | E30 | Not reproduced with 8 executors without size limits beside a bulk writer: 852 unmounts in a minute, none over 2.2 s, and at most 17 threads in one executor. The record had hundreds of executors. |
-| Memory grows slowly. | E55 | Not reproduced as unbounded growth. At 12 runs a second, three storage nodes grew from 114 to 162 MB between minutes 10 and 30, and to 165 MB by minute 40. Their block cache fills up to 224 MiB. Hours of load were not tried. |
+| Memory grows slowly. | E55 | Not reproduced as a leak. At 12 runs a second, three storage nodes had on average 114 MB after 10 minutes, 162 MB after 30 and 182 MB after 55, which is within their block cache's 224 MiB. Two executors stayed near 80 MB from minute 30 on. Hours of load were not tried. |
 | Memory grows with the workspace, and ignores cgroup limits. | | Fixed for the limit: `TestExecutorStaysWithinItsMemoryLimit`. The rest is outside: a manifest is held in memory, and [limits.md](../docs/limits.md) states its cost, 2.7 GB for the largest workspace. |
 | An executor that missed the replacement of all nodes needs `members.json`. | E13 | Outside: it knows no address that answers. |
 | A thread that waits on its own FUSE server cannot be killed. | | Not reproduced: the server is now a separate process. With storage paused, SIGKILL ended an executor within 1.3 s during a commit, a fork, a rebase, a checkpoint and an import of an incomplete mount. |
@@ -70,7 +70,7 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 | A rebase after collection needs a choice. | | Confirmed for a file that the mount had committed; a file of its base merged. Outside: the lease has expired, so nothing keeps the common ancestor (E42). The conflict names that reason. |
 | Other traffic on a saturated link causes elections. | | Outside: no node can tell a leader that other traffic silences for 400 ms from a dead one. An election costs only time. |
 | The cache exceeds its size for a second. | | Reproduced, and for longer: 20 MB in a cache of 16 MB, for as long as a workspace with a large manifest was mounted. **[Open.](bugs/manifest-exceeds-the-cache-size.md)** |
-| Cold mounts without peers failed as `busy` on slow links. | | Reproduced: 42 of 59 simultaneous mounts of 32 MB exited 75, over three links of 50 Mbit/s. [Fixed](bugs/read-gives-up-on-busy-nodes.md): `TestReadWaitsForABusyNode`. |
+| Cold mounts without peers failed as `busy` on slow links. | | Reproduced: 42 of 59 simultaneous mounts of 32 MB exited 75, over three links of 50 Mbit/s. [Fixed](bugs/read-gives-up-on-busy-nodes.md): `TestReadWaitsForABusyNode`. All 59 then succeeded, within 406 s. |
 
 ## Security
 

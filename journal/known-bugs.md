@@ -7,9 +7,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 1. [A file that an editor replaced and the run then moved is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
 
-- **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps at most half of the old content, or `r` is created again. On the overlay backend also a file that is rewritten in place and then moved onto a saved output of another name (P1, X37).
+- **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps at most half of the old content, or `r` is created again (P1, X38).
+  [conflicts.md](../docs/conflicts.md#moved-files) has a rarer case on the overlay backend.
 - **Cause:** The result has the same inodes, bytes and times as a build that deletes its input, whose output must be omitted.
-- **Why no fix:** It needs a record of each rename, which neither backend has. Every other kind of move is now found by its inode.
+- **Why no fix:** It needs a record of each rename, which neither backend has.
 - **Test:** `TestReplacedAndMovedFileIsLost` in `test/knownbugs`, as an expected failure.
 
 ### 33. [A merge deletes a file that another run moved into an output directory](bugs/merge-deleted-a-file-moved-into-outputs.md)
@@ -64,6 +65,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
 
+### 38. [A merge duplicates a key](bugs/merged-yaml-does-not-load.md)
+
+- **Trigger:** Both sides of a text merge add one key at different lines, and one also removes another duplicate. Or the file is valid YAML or TOML that Go's parser refuses, as with the escape `\/` or an integer above 2^63 (G9).
+- **Cause:** The check compares the numbers of duplicates, and is skipped if a side does not parse.
+- **Suggested fix:** Compare the sets of duplicated keys.
+- **Test:** `TestMergeDuplicatesAKeyWhileAnotherDuplicateIsRemoved` in `test/knownbugs`, as an expected failure.
+
 ### 9. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
@@ -71,12 +79,19 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
 - **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
 
+### 37. [A purge cannot reach a workspace whose retention has ended](bugs/expired-workspace-cannot-be-purged.md)
+
+- **Trigger:** `delete WS`, wait for the retention, and `delete WS --purge`: `not_found`. Executors' caches can still have the content.
+- **Cause:** Storage has erased the ID by which executors know the content.
+- **Suggested fix:** Keep an expired workspace's name and IDs for as long as a purge is recorded.
+- **Test:** `TestExpiredWorkspaceStaysInTheCacheAndCannotBePurged` in `test/knownbugs`, as an expected failure.
+
 ### 11. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
 - **Cause:** A read of the log does not use up the key (C21).
-- **Suggested fix:** A lookup by key that records a refusal.
-- **Test:** None. It needs a proxy that holds one request.
+- **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
+- **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
 
 ### 12. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
@@ -169,41 +184,49 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Let a new leader accept only renewals of granted reservations for its first 2 s.
 - **Test:** `TestNewLeaderGrantsAHeldReservation` in `test/knownbugs`, as an expected failure.
 
+## Limits of fixes
+
+The fixed bugs' files name what each fix does not cover. These cases are known only from the code, or are beyond the fault model:
+
+- A caller that cannot write the mount's root, or uses the Connect API directly, leaves no record of a call without a reply. So its [plain commit](bugs/plain-commit-after-an-unstored-request.md) can lack the first one's conditions,
+  its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
+- A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
+- A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
+- Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
+- A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
+- The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
+
 ## Leads
 
-Nobody has reproduced these on the current code. Most come from reading it.
+Nobody has reproduced these on the current code. Most come from reading it, and some were seen once.
 
 Mounts:
 
 - After a restart from an older data directory, a copy's rebase may bring back an empty directory that the run deleted.
 - Before Linux 6.5, a rebase briefly exposes an empty, writable mount point. `umount -l` and a restart may put two writable overlays on one upper directory.
-- A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined. It removed a run's FIFO once.
-- Killing the device server while it holds an ended mount with waiting reads may leave it unkillable. A paused one may block complete mounts through `ReportFill`.
+- A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined.
+- Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
-- Very deep trees exhaust descriptors in a capture and in `RemoveTree`. An executor dies of SIGPIPE when the reader of its standard error goes away.
+- An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:
 
-- Go's `CommitOptions.Paths` with an empty, non-nil slice commits everything.
-- `run --read-only --checkpoint` left its mount without a TTL once.
-- A checkpointed change that is absent during a rebase (`git stash`, rebase, `git stash pop`) may lose its change set, so that a union doubles it (CP5).
-- A checkpoint forgot once that a directory was replaced with equal content: the original conflicted, and the resumed mount committed.
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
-- After a lost reply, the repeat of an applied commit exited 1 once, because the mount's parent had been moved. A Python `with` block once ended with `OutcomeUnknownError` after a later commit had succeeded.
-- On a slow link, an upload of 512 MiB may outlast its receipts, and never succeed.
+- After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
+- Under a `json` rule, if both sides reorder one object's keys, this side's order is dropped (G8).
+- `--require-unchanged 'app/[id].tsx'` is a glob while that path is absent, so it does not cover the path's creation.
+- `log --path` refuses `d/`, `./d` and `.`, which `ls` accepts. `create --from-tar` keeps an earlier file when a later member of its name is a FIFO.
+  `examples/shell/agent-loop.sh` deletes the workspace's other merge rules.
 
 Storage and operations:
 
 - A removal with one emptied and one dead node. A flipped bit in `members.json` together with an old disk. A leader without free descriptors keeps leading.
-- A full identity directory on a copy-on-write file system may still stop a node at a membership change. An executor under a quota is fixed only by the code.
-- A restore under a shorter `--retention` collects the backup's history at once. Backups of old and new binaries in one location may be pruned out of order.
+- A full identity directory on a copy-on-write file system may still stop a node at a membership change.
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
-- `commit --to-fork` may acknowledge a fork that shares a lost pack.
-- A workspace whose retention has ended cannot be purged, and its content stays in caches. A purge may finish while a lost but partly readable pack has the content.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
-- A node exits if a full disk is reported at `fsync`. A storage node's memory rose by 1.6 MB a minute in a soak at the last release, and an accepted 16 MB commit's memory is unmeasured.
+- The memory that an accepted commit of 16 MB takes is unmeasured.
 
-[earlier-findings.md](earlier-findings.md) marks further documented limits and tolerant tests as open.
+[earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.
 
-Not tried: executors without root under faults, `--external-device-server`, real S3, a real divergence and its repair, and membership changes and partitions in a cluster of mixed versions.
+Not tried: real S3, a real divergence and its repair, and membership changes in a cluster of mixed versions.

@@ -8,4 +8,7 @@
 
 **Cost.** Such merges conflict.
 
-**Test.** `TestMergeKeepsTheFormat` in `internal/executor/textmerge`.
+**Not covered.** The check compares numbers, so a new duplicate passes if one side removed another. It is still off for valid files that Go's parsers refuse:
+YAML with the escape `\/`, and TOML with an integer above 2^63. No fix was tried.
+
+**Tests.** `TestMergeKeepsTheFormat` in `internal/executor/textmerge`. `TestMergeDuplicatesAKeyWhileAnotherDuplicateIsRemoved` in `test/knownbugs` shows the first open case, as an expected failure.
