@@ -105,7 +105,7 @@ type Command struct {
 	RequestDescription string `protobuf:"bytes,8,opt,name=request_description,json=requestDescription,proto3" json:"request_description,omitempty"`
 	// Since version 3. Digests of the user's arguments, which are recorded with request_key unless there are over 256 or the commit has no changes.
 	// A repeat is refused if it has one that the first request lacked, unless that recorded none.
-	RequestArguments []uint64 `protobuf:"fixed64,90,rep,packed,name=request_arguments,json=requestArguments,proto3" json:"request_arguments,omitempty"`
+	RequestArguments []uint64 `protobuf:"fixed64,9,rep,packed,name=request_arguments,json=requestArguments,proto3" json:"request_arguments,omitempty"`
 	// The leader sets the next four fields.
 	// The sender's certificate name. Each executor has one session.
 	Session    string `protobuf:"bytes,4,opt,name=session,proto3" json:"session,omitempty"`
@@ -114,6 +114,8 @@ type Command struct {
 	ElapsedNs int64 `protobuf:"varint,6,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
 	// A check before the proposal failed. Apply refuses with this error, unless the request already has a result.
 	Rejection *Error `protobuf:"bytes,7,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// Every field from 10 on must be in this oneof. Apply hashes the last of them, and a leader that does not know a field moves it to the end.
+	//
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_OpenMount
@@ -2817,7 +2819,7 @@ const file_command_proto_rawDesc = "" +
 	"\vrequest_key\x18\x03 \x01(\tR\n" +
 	"requestKey\x12/\n" +
 	"\x13request_description\x18\b \x01(\tR\x12requestDescription\x12+\n" +
-	"\x11request_arguments\x18Z \x03(\x06R\x10requestArguments\x12\x18\n" +
+	"\x11request_arguments\x18\t \x03(\x06R\x10requestArguments\x12\x18\n" +
 	"\asession\x18\x04 \x01(\tR\asession\x12 \n" +
 	"\fwall_time_ns\x18\x05 \x01(\x03R\n" +
 	"wallTimeNs\x12\x1d\n" +
