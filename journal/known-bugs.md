@@ -225,8 +225,9 @@ Storage and operations:
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
+- An idle executor once did not learn of three replacements within 8 s. An executor's erased index may be reused after an override. `backup verify` passes a backup that has lost packs.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.
 
-Not tried: real S3, a real divergence and its repair, and membership changes in a cluster of mixed versions.
+Not tried: real S3, clock steps against the check for torn files, ext4 without a journal, and the Go client under faults.
