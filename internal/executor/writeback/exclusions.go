@@ -168,7 +168,7 @@ func (l *CommitState) findRequiredPaths(ctx context.Context, capture *snapshot.C
 	}
 	isMoved := l.listMovedPaths(capture, search.changes, search.moves)
 	hasDeletedDirectory := slices.ContainsFunc(changes, func(c listedChange) bool { return c.expand().before.Kind == manifest.Directory })
-	if hasDeletedDirectory || len(search.listUnfound()) > 0 {
+	if hasDeletedDirectory || len(search.unmatchedByInode) > 0 {
 		scan, err := capture.ScanMetadata(ctx)
 		if err != nil {
 			return nil, err

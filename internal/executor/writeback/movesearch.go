@@ -24,6 +24,8 @@ type moveSearch struct {
 	hasHashes bool
 	// displaced has the saved entries of the files and links that are no longer at their paths. That of a retained path may be absent.
 	displaced []manifest.Entry
+	// unmatchedByInode has the displaced entries that matchInodes did not find. An equal file may be a copy, so the inode may still be elsewhere.
+	unmatchedByInode []manifest.Entry
 	// moves maps each target to the path of its source.
 	moves map[string]string
 	// isFound has the sources that need no further search. isGuessed has the targets that are one of several possible sources.
@@ -55,6 +57,7 @@ func (s *moveSearch) matchAll(ctx context.Context) error {
 		return nil
 	}
 	copiedUp := s.matchInodes(sources)
+	s.unmatchedByInode = s.listUnfound()
 	s.matchEqualContent()
 	s.matchCopiedUp(copiedUp)
 	return s.matchSimilarFiles(ctx)
@@ -181,7 +184,7 @@ type copiedUpFile struct {
 // A file in place of a saved one needs the time of a source and not its own. If its time decides nothing, it needs the name of a deleted file.
 func (s *moveSearch) matchCopiedUp(files []copiedUpFile) {
 	var deleted, replaced, outputs []string
-	for _, source := range s.listUnfound() {
+	for _, source := range s.unmatchedByInode {
 		switch {
 		case source.Kind != manifest.File:
 		case s.isOutput(source.Path):
