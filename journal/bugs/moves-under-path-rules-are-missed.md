@@ -21,6 +21,9 @@ An output that moves out of a directory which the run rebuilt is still omitted, 
 **Regression.** An independent tester (a model) found that this fix lost `r` after `cp r s; echo x >> r; mv r old/r`: the copy counted as the move and ended the search.
 Equal content no longer ends the search for the inode, so such a commit also examines the excluded directories (cost not measured).
 
+The tester also found two false conflicts between concurrent builds. `commit --path` retained a rotated output of which it selected neither path; it now leaves that move to a later commit.
+And `sed -i.bak` saved an excluded backup in a regenerable directory; it now stays excluded. `TestConcurrentBuildsThatKeepBackupsDoNotConflict` shows both.
+
 **Rejected.** Saving every regenerable file of a commit that deletes a source, with an old time, needs no inference. But it does nothing for exclude rules, it saves a part of a build beside upstream's,
 possibly without its `CACHEDIR.TAG`, and a tool that reads no times would take those outputs for current. That would affect every run that deletes a file and builds.
 

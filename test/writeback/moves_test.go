@@ -115,6 +115,24 @@ func TestConcurrentBuildsThatMoveFilesDoNotConflict(t *testing.T) {
 	})
 }
 
+func TestConcurrentBuildsThatKeepBackupsDoNotConflict(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const base, rotate = "mkdir build; echo 0 | tee notes build/output", "mv build/output build/previous; echo $run > build/output"
+		w := newWorkspace(t, cluster, base).setRules(moveRules)
+		r := w.mount(0, "echo 1 > notes; run=own; "+rotate)
+		w.change("run=upstream; " + rotate)
+		r.commit(client.CommitOptions{Paths: []string{"notes"}})
+		r.commit(plain)
+		require.Equal(t, files{"notes": "1\n", "build/output": "upstream\n", "build/previous": "0\n"}, w.readHead())
+
+		w = newWorkspace(t, cluster, base).setRules(moveRules)
+		r = w.mount(0, "sed -i.bak s/0/own/ build/output")
+		w.change("sed -i.bak s/0/upstream/ build/output")
+		r.commit(plain)
+		require.Equal(t, files{"notes": "0\n", "build/output": "upstream\n"}, w.readHead())
+	})
+}
+
 func TestOmittedMoveOfAnOutputKeepsItsSource(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const base = "mkdir -p build/d; echo kept > build/d/a; echo r > r"

@@ -86,7 +86,8 @@ func (l *CommitState) listMovedPaths(capture *snapshot.Capture, changes changeLi
 		// A file of a renamed directory may have been replaced too.
 		isInRenamed := origins[parent] != "" && c.after.Exists() && l.savedTree.Get(manifest.JoinPath(origins[parent], name)).Exists()
 		source, isTarget := moves[path]
-		if isTarget && isBackupName(path, source) && capture.Tree.Get(source).Kind == manifest.File && !l.isRegenerableIn(path, capture.Tree) {
+		isBackup := isTarget && isBackupName(path, source) && capture.Tree.Get(source).Kind == manifest.File
+		if isBackup && (l.isCoveredByExclude(c) || !l.isRegenerableIn(path, capture.Tree)) {
 			continue
 		}
 		if isTarget || isInRenamed || origins[path] != "" {

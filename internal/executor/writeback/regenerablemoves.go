@@ -35,7 +35,7 @@ func (l *CommitState) findRequiredOutputs(
 // removeOmittedMoves removes from moves, and returns, those of an output to a regenerable path, if the run has rebuilt the output's directory.
 // Storage omits the deletion of such a source together with its target (see classifyChanges).
 func (l *CommitState) removeOmittedMoves(capture *snapshot.Capture, changes changeList, moves map[string]string) map[string]string {
-	if len(moves) == 0 || capture.Selection != nil {
+	if len(moves) == 0 {
 		return nil
 	}
 	classifier, isRebuilt := l.newBuildClassifier(capture.Tree, capture.ReadChunk), map[string]bool{}
@@ -48,6 +48,10 @@ func (l *CommitState) removeOmittedMoves(capture *snapshot.Capture, changes chan
 	}
 	omitted, targetsBySource := map[string]string{}, map[string][]string{}
 	for target, source := range moves {
+		// A commit of some paths may save one half of a move. If it selects neither, a later commit decides.
+		if capture.Selection != nil && (isSelected(capture, source) || isSelected(capture, target) || capture.Selection.IsAncestor(source)) {
+			continue
+		}
 		c, _ := changes.find(source)
 		isOmittedSource := c.before.Exists() && c.group == nil && !l.isRetained(source) && isRebuilt[classifier.findRegenerableRoot(c.before)]
 		if isOmittedSource && l.isRegenerableIn(source, l.savedTree) && l.isRegenerableIn(target, capture.Tree) && !l.rules.IsExcluded(target, false) {
