@@ -168,6 +168,12 @@ func (x *index) computeChecksum() []byte {
 	return checksum.Sum(nil)
 }
 
+// HasValidChecksum reports whether data is an index that ends with the checksum of its content.
+func HasValidChecksum(data []byte) bool {
+	x := parseIndex(data)
+	return x != nil && bytes.Equal(x.getChecksum(), x.computeChecksum())
+}
+
 func (x *index) updateChecksum() {
 	if x.hasChecksum() {
 		copy(x.getChecksum(), x.computeChecksum())

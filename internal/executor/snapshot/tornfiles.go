@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/durable"
 )
@@ -42,7 +44,7 @@ func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureO
 		if after.Kind != manifest.File || isSaved || options.Selection != nil && !options.Selection.Contains(after.Path) {
 			continue
 		}
-		if s.isTorn(root.findDescendant(after.Path), before, after) {
+		if s.isTorn(root.findDescendant(after.Path), before, after) && !s.isWholeGitIndex(tree, after) {
 			paths = append(paths, after.Path)
 		}
 	}
@@ -83,6 +85,21 @@ func (s *Scanner) isTorn(n *node, saved, file manifest.Entry) bool {
 // the end of a file, so only a size within a block is such an end. An unchanged size shows nothing, because blocks are overwritten in any order.
 func (s *Scanner) hasFinishedWriteback(saved, file manifest.Entry) bool {
 	return file.Size%blockSize != 0 && (file.Size != saved.Size || file.Size < blockSize) && !s.lacksData(saved, file)
+}
+
+// isWholeGitIndex reports whether file is a Git index with a valid checksum. An index differs from its saved form also if it has not changed.
+func (s *Scanner) isWholeGitIndex(tree manifest.Tree, file manifest.Entry) bool {
+	if !gitindex.IsIndex(tree, file) {
+		return false
+	}
+	descriptor, err := openAt(s.Root, file.Path, fileFlags, s.resolveFlags)
+	if err != nil {
+		return false
+	}
+	index := os.NewFile(uintptr(descriptor), file.Path)
+	defer index.Close()
+	data, err := io.ReadAll(io.LimitReader(index, file.Size))
+	return err == nil && gitindex.HasValidChecksum(data)
 }
 
 // loadTornState needs the mutex.

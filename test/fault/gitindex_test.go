@@ -1,0 +1,32 @@
+package fault
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestWholeGitIndexIsNotTakenForTorn(t *testing.T) {
+	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			path := f.mountOnDisk("run")
+			f.runScript(path, "git init -q; touch $(seq 200); git add .")
+			_, err := f.commit(path)
+			require.NoError(t, err)
+			f.runScript(path, "sync -f .")
+			f.cutPower()
+			f.reboot()
+			_, err = f.commit(path)
+			require.NoError(t, err)
+
+			f.runScript(path, "dd if=/dev/zero of=.git/index bs=4096 seek=1 count=1 conv=notrunc status=none; sync -f .")
+			f.cutPower()
+			f.reboot()
+			_, err = f.commit(path)
+			require.ErrorContains(t, err, `".git/index" may be incomplete`)
+		})
+	}
+}
