@@ -22,4 +22,7 @@ A clean reboot, after which a synced file that looked torn was refused too, is n
 Another program's failed write within 10 s before a new mount there still counts against it. Only `syncfs` consumes that error, and one for each mount waits for all programs' dirty data,
 which took 0.1 to 15 s on a loaded machine.
 
+An independent tester (a model) found that an upgrade makes a new empty file `base_damaged` if the previous release had recovered its mount after a clean reboot, and the file is older than that reboot.
+That release stored the same `restart_nanos` after a clean reboot and after a power loss, so accepting the file would also save one that a power loss emptied. `commit --accept-torn-files` or `touch -a` saves it.
+
 **Tests.** `test/fault/tornfiles_test.go`. `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` shows the first open case, as an expected failure.

@@ -11,7 +11,7 @@ import (
 // maxRemovalDepth bounds the descriptors of a removal, since a run can nest directories without limit.
 const maxRemovalDepth = 128
 
-// A treeRemoval empties the directory top. It moves each directory at maxRemovalDepth into top.
+// A treeRemoval empties the directory top. It moves each directory at maxRemovalDepth or deeper into top, if it can be renamed.
 type treeRemoval struct {
 	top int
 	// pendingNames are the entries of top that are left.
@@ -56,12 +56,16 @@ func (r *treeRemoval) removeDescendant(parent int, name string, depth int) error
 			return err
 		}
 		defer unix.Close(directory)
-		if depth == maxRemovalDepth && len(names) > 0 {
+		if depth >= maxRemovalDepth && len(names) > 0 {
 			movedName := rand.Text()
-			if err = unix.Renameat(parent, name, r.top, movedName); err == nil {
+			renameErr := unix.Renameat(parent, name, r.top, movedName)
+			if renameErr == nil {
 				r.pendingNames = append(r.pendingNames, movedName)
 			}
-			return err
+			// overlayfs gives EXDEV for a deep lower directory, which is emptied in place. The limit on a saved path's length bounds that depth.
+			if !errors.Is(renameErr, unix.EXDEV) {
+				return renameErr
+			}
 		}
 		for _, child := range names {
 			err = cmp.Or(err, r.removeDescendant(directory, child, depth+1))
