@@ -20,6 +20,7 @@ An output that moves out of a directory which the run rebuilt is still omitted, 
 
 **Regression.** An independent tester (a model) found that this fix lost `r` after `cp r s; echo x >> r; mv r old/r`: the copy counted as the move and ended the search.
 Equal content no longer ends the search for the inode, so such a commit also examines the excluded directories (cost not measured).
+It does not end the search for a similar excluded file either. `cp r s; sed -i 1d r; mv r build/r` still looks like a rename and a build, so a concurrent commit omits that edit, as in 9f07e9e.
 
 The tester also found two false conflicts between concurrent builds. `commit --path` retained a rotated output of which it selected neither path; it now leaves that move to a later commit.
 And `sed -i.bak` saved an excluded backup in a regenerable directory; it now stays excluded. `TestConcurrentBuildsThatKeepBackupsDoNotConflict` shows both.

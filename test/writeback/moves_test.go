@@ -50,6 +50,7 @@ func TestMovedFileStaysSaved(t *testing.T) {
 		"edited beside a backup":       {"", nil, "sed -i.orig 1d r; mv r build/r", "build/r"},
 		"edited beside an excluded":    {"", nil, "sed -i.bak 1d r; mkdir old; mv r old/r", "old/r"},
 		"copied, edited and excluded":  {"", nil, "cp r s; echo x >> r; mkdir old; mv r old/r", "old/r"},
+		"copied and replaced":          {"", nil, "cp r s; sed -i 1d r; mkdir old; mv r old/r", "old/r"},
 		"copied with its time":         {"", nil, "cp -p r s; echo x >> r; mkdir old; mv r old/r", "old/r"},
 		"copied over a saved file":     {"", nil, "cp r q; echo x >> r; mv r build/r", "build/r"},
 		"rotated":                      {"", nil, "echo x >> r; mv r build/r.1; echo new > r", "build/r.1"},

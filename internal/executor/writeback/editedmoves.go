@@ -51,6 +51,16 @@ func (s *moveSearch) matchSimilarFiles(ctx context.Context) error {
 		if len(candidates) == 0 || len(candidates) > maxSimilarityCandidates {
 			continue
 		}
+		if s.isFound[source.Path] {
+			// The equal file may be a copy that precedes the edit. A similar output is more likely built from that file, so only excluded ones count.
+			candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate manifest.Entry) bool {
+				c, _ := s.changes.find(candidate.Path)
+				return !s.isCoveredByExclude(c)
+			})
+			if len(candidates) == 0 {
+				continue
+			}
+		}
 		target, err := s.findSimilarFile(ctx, source, candidates)
 		if err != nil {
 			return err

@@ -139,9 +139,9 @@ func (s *moveSearch) listUnfound() []manifest.Entry {
 	return slices.DeleteFunc(slices.Clone(s.displaced), func(source manifest.Entry) bool { return s.isFound[source.Path] })
 }
 
-// listMissing is listUnfound without the files that the run replaced, which is how most editors write.
+// listMissing is unmatchedByInode without the files that the run replaced, which is how most editors write.
 func (s *moveSearch) listMissing() []manifest.Entry {
-	return slices.DeleteFunc(s.listUnfound(), func(source manifest.Entry) bool {
+	return slices.DeleteFunc(slices.Clone(s.unmatchedByInode), func(source manifest.Entry) bool {
 		return !source.Exists() || s.capture.Tree.Get(source.Path).Kind == source.Kind
 	})
 }
