@@ -28,14 +28,15 @@ import (
 
 const (
 	reasonReplayed = "a change of a replayed commit"
-	// changeDigestBytes is the length of the result of computeChangeDigest.
-	changeDigestBytes = 16
+	// changeDigestBytes is the length of the result of computeChangeDigest, whose first pathDigestBytes depend only on the path.
+	changeDigestBytes, pathDigestBytes = 24, 8
 )
 
 // computeChangeDigest identifies the path and the content of entry.
 func computeChangeDigest(entry manifest.Entry) string {
 	hash := chunk.ComputeHash(fmt.Appendf(nil, "%q %d %d %d %q %x", entry.Path, entry.Kind, entry.Mode, entry.Size, entry.Target, entry.Chunks))
-	return string(hash[:changeDigestBytes])
+	pathHash := chunk.ComputeHash([]byte(entry.Path))
+	return string(pathHash[:pathDigestBytes]) + string(hash[:changeDigestBytes-pathDigestBytes])
 }
 
 func listCoveredPaths(outcome *pb.CommitOutcome) map[string]bool {
@@ -99,9 +100,9 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 	if previous != nil && len(isCovered) == 0 {
 		return previous, nil
 	}
-	outcome := &pb.CommitOutcome{
-		RequestKey: l.state.GetPending().GetCommand().GetRequestKey(), Response: response, SkippableDigests: slices.Clone(previous.GetSkippableDigests()),
-	}
+	outcome := &pb.CommitOutcome{RequestKey: l.state.GetPending().GetCommand().GetRequestKey(), Response: response}
+	// Only the content of a path's last replay can be skipped: a return to an earlier one is new work.
+	latestDigests := map[string]string{}
 	// A resumed mount can repeat the last commit of its original.
 	isOwnCommit := response.GetChanged() && response.GetGeneration() == l.state.GetLastGeneration()
 	// Skipping a change relies on the first commit having saved the same work.
@@ -111,7 +112,7 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 		if isOwnCommit && (digest == saved.resumedDigest || entry.Kind == manifest.Directory || l.savedTree.Get(entry.Path).Kind == manifest.Directory) {
 			return // The original made this change after that commit, or it concerns a directory, which nothing can double.
 		}
-		isCovered[entry.Path], hasNewChange = true, true
+		isCovered[entry.Path], hasNewChange, latestDigests[digest[:pathDigestBytes]] = true, true, digest
 		// A checkpointed change can hold other work than that of this key, as can a path that the mount's own commit lacks.
 		if isSameWork && saved.changeSetID == "" && (!isOwnCommit || uint64(saved.baseGeneration) == response.GetGeneration()) {
 			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(digest))
@@ -119,6 +120,11 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 	})
 	if !hasNewChange {
 		return previous, err
+	}
+	for _, digest := range previous.GetSkippableDigests() {
+		if latest, isReplayed := latestDigests[string(digest[:pathDigestBytes])]; !isReplayed || latest == string(digest) {
+			outcome.SkippableDigests = append(outcome.SkippableDigests, digest)
+		}
 	}
 	slices.SortFunc(outcome.SkippableDigests, slices.Compare)
 	outcome.SkippableDigests = slices.CompactFunc(outcome.SkippableDigests, slices.Equal)
@@ -225,10 +231,14 @@ func (l *CommitState) removeUndoneChanges(capture *snapshot.Capture, changes cha
 	if len(outcome.GetResponse().GetSkipped()) == 0 && capture.Selection == nil {
 		return l.storeSuperseding(replaceCoveredPaths(outcome, slices.Collect(convertAll(slices.Values(changes), listedChange.GetPath))))
 	}
-	return l.storeSuperseding(removeCoveredPaths(outcome, func(path string) bool {
+	remaining := removeCoveredPaths(outcome, func(path string) bool {
 		_, isChanged := changes.find(path)
 		return !isChanged && isSelected(capture, path)
-	}))
+	})
+	if remaining != nil && remaining != outcome {
+		remaining.SkippableDigests = nil // The head keeps what was undone, such as the source of a rename, so skipping the rest gives a mixture.
+	}
+	return l.storeSuperseding(remaining)
 }
 
 // resolveReplayedChanges keeps the replayed changes in c.changes, skips them, or refuses the commit, as the request says.
