@@ -27,14 +27,28 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
-### 4. [`put` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
+### 4. [The deletion of a file that a replayed step created is not saved](bugs/deletion-of-a-replayed-file-is-dropped.md)
+
+- **Trigger:** A rerun from the first run's generation replays the step that created a file, and then deletes it. The commit exits 0, and the head keeps the file.
+- **Cause:** The mount's base lacks the file, so the mount has no change there (P1).
+- **Suggested fix:** Keep the path covered while the head has it, and refuse the commit.
+- **Test:** None yet.
+
+### 5. [An edited, hard-linked and moved file is lost](bugs/hard-linked-move-is-lost.md)
+
+- **Trigger:** On the overlay backend, a run edits a saved file, links and moves it to two excluded or regenerable names, and creates its old path again. The commit exits 0 without either name.
+- **Cause:** `FindFileOrigin` recognizes a copied-up file only if it has one link (X38).
+- **Suggested fix:** Recognize each name of that inode.
+- **Test:** None yet.
+
+### 6. [`put` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
 - **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. The `put` exits 0 (P3, W3). `watch --after N` likewise follows the successor.
 - **Cause:** The request has only a name and a number.
 - **Suggested fix:** Let callers pass the workspace's ID from `cat` to `put`. No rule on today's request can tell the two callers apart.
 - **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.
 
-### 5. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
+### 7. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
   Under any leader, a rebase unpins its mount's commits, a replaced directory does not refuse later commits below it, and `declare-lost` refuses no earlier mount.
@@ -44,145 +58,173 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A leader of this build refuses the wrong commits. A follower must apply what an earlier leader appends, and version 1 has no record for the rest.
 - **Test:** `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs`, as an expected failure.
 
-### 6. [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
+### 8. [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
 
 - **Trigger:** Overwrite a segment under a complete overlay mount, and read the file (P2). `mounts` reports that and `commit` refuses, unless the damage changed no timestamp, or was repaired with its modification time.
 - **Cause:** The kernel reads segments directly, and verifies nothing.
 - **Why no fix:** Only the kernel could verify a complete mount's reads, and fs-verity cannot cover a growing segment. The immutable flag also keeps the cache from being deleted.
 - **Test:** `TestRunningMountReadsADamagedSegment` in `test/knownbugs`, as an expected failure.
 
-### 7. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
+### 9. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
 - **Trigger:** After a power loss, a torn file is renamed or has its mode changed before the commit. Or it was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
 - **Cause:** Any new ctime counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
 - **Why no fix:** An earlier version has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the ctime.
 - **Test:** `TestModeChangeAcceptsATornFile` in `test/fault`, as an expected failure.
 
-### 8. [A stale build output looks current](bugs/stale-outputs-look-current.md)
+### 10. [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
 - **Trigger:** A script's undeclared output is committed beside another run's change of its input.
 - **Cause:** An undeclared output looks exactly like a source.
 - **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
 
-### 9. [A merge duplicates a key](bugs/merged-yaml-does-not-load.md)
+### 11. [A merge duplicates a key](bugs/merged-yaml-does-not-load.md)
 
 - **Trigger:** Both sides of a text merge add one key at different lines, and one also removes another duplicate. Or the file is valid YAML or TOML that Go's parser refuses, as with the escape `\/` or an integer above 2^63 (G9).
 - **Cause:** The check compares the numbers of duplicates, and is skipped if a side does not parse.
 - **Suggested fix:** Compare the sets of duplicated keys.
 - **Test:** `TestMergeDuplicatesAKeyWhileAnotherDuplicateIsRemoved` in `test/knownbugs`, as an expected failure.
 
-### 10. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
+### 12. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
 - **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin. Only an equal file links the two (Q5).
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
 - **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
 
-### 11. [A purge cannot reach a workspace whose retention has ended](bugs/expired-workspace-cannot-be-purged.md)
+### 13. [A purge cannot reach a workspace whose retention has ended](bugs/expired-workspace-cannot-be-purged.md)
 
 - **Trigger:** `delete WS`, wait for the retention, and `delete WS --purge`: `not_found`. Executors' caches can still have the content.
 - **Cause:** Storage has erased the ID by which executors know the content.
 - **Suggested fix:** Keep an expired workspace's name and IDs for as long as a purge is recorded.
 - **Test:** `TestExpiredWorkspaceStaysInTheCacheAndCannotBePurged` in `test/knownbugs`, as an expected failure.
 
-### 12. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
+### 14. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
 - **Cause:** A read of the log does not use up the key (C21).
 - **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
 
-### 13. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
+### 15. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
 - **Trigger:** A run on one executor makes `output` a link to a private directory. `create NEW --from MOUNT/output` through a second executor of that machine saves that directory (T4).
 - **Cause:** An executor recognizes only its own mounts.
 - **Suggested fix:** Mark each mount's root, so that any executor recognizes it.
 - **Test:** `TestImportFollowsALinkInAnotherExecutorsMount` in `test/knownbugs`, as an expected failure.
 
-### 14. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
+### 16. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
 - **Trigger:** Both have one user, and the first opens the new path before it is hidden, or a second executor of the machine makes it. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
 - **Cause:** A helper inside the run covers each later path, and the run can be faster or stop it (Z3).
 - **Suggested fix:** Create all mounts and sockets below one directory that is hidden from the start.
 - **Test:** `TestRunReadsALaterCopyOfASecondExecutor` in `test/knownbugs`, as an expected failure.
 
-### 15. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
+### 17. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
 
 - **Trigger:** During `run --at PATH`, remove `PATH` on the host and create it again, replace a link in it, or mount over a parent. The command reads and writes the host's directory, and the run exits 1 (A15).
 - **Cause:** The snapshot is bound over the host's directory entry, and the kernel detaches it when that is removed.
 - **Why no fix:** Only a private tmpfs over every ancestor makes the path independent of the host, and files that the command creates in those, such as `/tmp`, would vanish with it.
 - **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
 
-### 16. [After a reboot, an overlay mount is an empty directory for root](bugs/unrecovered-mount-is-empty.md)
+### 18. [After a reboot, an overlay mount is an empty directory for root](bugs/unrecovered-mount-is-empty.md)
 
 - **Trigger:** Its executor has not started yet, or cannot cover the target of a mount that it has not recovered.
 - **Cause:** The mount point is a plain directory (P2). Its mode denies other users, and the executor covers it at its start, unless it is itself a mount point or on a full disk.
 - **Why no fix:** No mode binds root, and the kernel mounts a directory only on a directory.
 - **Test:** `TestMountIsEmptyBeforeTheExecutorStarts` in `test/knownbugs`, as an expected failure.
 
-### 17. [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
+### 19. [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
 
 - **Trigger:** The executor is not root and the process is another user's, or a reader is in a bind mount that was detached.
 - **Cause:** Neither user is visible to the executor in `/proc` (M22).
 - **Suggested fix:** None is known without privilege. Compare the devices of all processes' descriptors for the second case.
 - **Test:** `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs`, as an expected failure.
 
-### 18. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
+### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.
 - **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 19. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
+### 21. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
 
 - **Trigger:** The machine loses power within about 3 s of a mount on the copy backend. The files stay.
 - **Cause:** The copy is flushed in the background, so untouched files may be truncated (M6, M9).
 - **Suggested fix:** Flush before `mount` returns.
 - **Test:** `TestNewCopyCannotCommitASyncedFileAfterAPowerLoss` in `test/fault`, as an expected failure.
 
-### 20. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
+### 22. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
 - **Cause:** Only a stopping executor records that a shared file system was flushed. `clearOldError` runs at most once in 10 s for a device.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
 
-### 21. [A paused device server stalls complete mounts](bugs/paused-device-server-stalls-mounts.md)
+### 23. [A paused device server stalls complete mounts](bugs/paused-device-server-stalls-mounts.md)
 
 - **Trigger:** The server is stopped or frozen while a `--lazy` mount of the same workspace is incomplete.
 - **Cause:** A download reports each range to the server with a blocking send.
 - **Suggested fix:** Queue and merge the reports in the executor.
 - **Test:** `TestPausedDeviceServerStallsACompleteMount` in `test/ondemand`, as an expected failure.
 
-### 22. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
+### 24. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
 - **Cause:** The kernel keeps a thread until FUSE answers it.
 - **Suggested fix:** Read sources in a child process.
 - **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
-### 23. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
+### 25. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
 - **Cause:** The mount's directory is the run's mount point, and `run` holds it open.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 24. [The cache exceeds `--cache-size`](bugs/manifest-exceeds-the-cache-size.md)
+### 26. [The cache exceeds `--cache-size`](bugs/manifest-exceeds-the-cache-size.md)
 
 - **Trigger:** Mounts fill the cache, and another workspace's manifest is larger than 1/32 of its size.
 - **Cause:** Manifests are written without a reservation (K3).
 - **Suggested fix:** Reserve their size.
 - **Test:** `TestManifestTakesTheCacheBeyondItsSize` in `test/knownbugs`, as an expected failure.
 
-### 25. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
+### 27. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
 
 - **Trigger:** The leader dies while a rerun holds a reservation and another run waits for it (X20).
 - **Cause:** Reservations are only in the leader's memory. The new leader grants the first request that arrives, which may be the waiter's.
 - **Suggested fix:** Let a new leader accept only renewals of granted reservations for its first 2 s.
 - **Test:** `TestNewLeaderGrantsAHeldReservation` in `test/knownbugs`, as an expected failure.
+
+### 28. [A dead executor's large commit blocks other large commits during an upgrade](bugs/dead-stage-blocks-commits-at-version-1.md)
+
+- **Trigger:** At format version 1, an executor dies while it publishes a large commit that the leader would refuse. The workspace's other large commits exit 76, by the code for 15 minutes.
+- **Cause:** `GuardVersion1Commit` answers `busy`, and only the dead sender appends the rejection (U1). It came with [the leader's refusals](bugs/release-bugs-during-an-upgrade.md).
+- **Suggested fix:** Let the leader append the rejection.
+- **Test:** None yet.
+
+### 29. [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
+
+- **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
+- **Cause:** Earlier releases record a clean reboot and a power loss alike. It came with [the stricter check](bugs/torn-uncommitted-edit-is-committed.md).
+- **Suggested fix:** None: accepting those files would also commit torn ones.
+- **Test:** None yet.
+
+### 30. [A mount point stays inaccessible after the executor's disk is lost](bugs/mount-point-stays-closed.md)
+
+- **Trigger:** An overlay was mounted on another user's directory, and the machine restarts without the executor's data directory. That directory keeps the mode 01000.
+- **Cause:** Only the mount's record had the earlier mode. It came with [closing the directory](bugs/unrecovered-mount-is-empty.md).
+- **Suggested fix:** Keep the earlier mode in an attribute of the directory.
+- **Test:** None yet.
+
+### 31. [The first repeat of `mount --request-id` is `busy`](bugs/keyed-mount-waits-for-a-commit.md)
+
+- **Trigger:** A commit of that mount is waiting for storage.
+- **Cause:** The repeat takes the mount's lock, to [protect it from a late cancellation](bugs/late-cancellation-removed-a-replayed-mount.md).
+- **Suggested fix:** Decide between the repeat and the cancellation without that lock.
+- **Test:** None yet.
 
 ## Limits of fixes
 
