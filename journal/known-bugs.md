@@ -149,77 +149,84 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 21. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
+### 21. [A checkpoint from after a power loss cannot be resumed on an overlay](bugs/torn-base-content-blocks-a-resume.md)
+
+- **Trigger:** A run committed a file and then changed it back to the content of its base, and the file looks torn after a power loss. `mount --checkpoint` of a later checkpoint exits 75.
+- **Cause:** `MarkTornFiles` marks by inode, and the resumed overlay has no file of its own at that path (CP3, CP9).
+- **Suggested fix:** Mark such a file by its path.
+- **Test:** None yet.
+
+### 22. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
 
 - **Trigger:** The machine loses power within about 3 s of a mount on the copy backend. The files stay.
 - **Cause:** The copy is flushed in the background, so untouched files may be truncated (M6, M9).
 - **Suggested fix:** Flush before `mount` returns.
 - **Test:** `TestNewCopyCannotCommitASyncedFileAfterAPowerLoss` in `test/fault`, as an expected failure.
 
-### 22. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
+### 23. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
 - **Cause:** Only a stopping executor records that a shared file system was flushed. `clearOldError` runs at most once in 10 s for a device.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
 
-### 23. [A paused device server stalls complete mounts](bugs/paused-device-server-stalls-mounts.md)
+### 24. [A paused device server stalls complete mounts](bugs/paused-device-server-stalls-mounts.md)
 
 - **Trigger:** The server is stopped or frozen while a `--lazy` mount of the same workspace is incomplete.
 - **Cause:** A download reports each range to the server with a blocking send.
 - **Suggested fix:** Queue and merge the reports in the executor.
 - **Test:** `TestPausedDeviceServerStallsACompleteMount` in `test/ondemand`, as an expected failure.
 
-### 24. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
+### 25. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
 - **Cause:** The kernel keeps a thread until FUSE answers it.
 - **Suggested fix:** Read sources in a child process.
 - **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
-### 25. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
+### 26. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
 - **Cause:** The mount's directory is the run's mount point, and `run` holds it open.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 26. [The cache exceeds `--cache-size`](bugs/manifest-exceeds-the-cache-size.md)
+### 27. [The cache exceeds `--cache-size`](bugs/manifest-exceeds-the-cache-size.md)
 
 - **Trigger:** Mounts fill the cache, and another workspace's manifest is larger than 1/32 of its size.
 - **Cause:** Manifests are written without a reservation (K3).
 - **Suggested fix:** Reserve their size.
 - **Test:** `TestManifestTakesTheCacheBeyondItsSize` in `test/knownbugs`, as an expected failure.
 
-### 27. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
+### 28. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
 
 - **Trigger:** The leader dies while a rerun holds a reservation and another run waits for it (X20).
 - **Cause:** Reservations are only in the leader's memory. The new leader grants the first request that arrives, which may be the waiter's.
 - **Suggested fix:** Let a new leader accept only renewals of granted reservations for its first 2 s.
 - **Test:** `TestNewLeaderGrantsAHeldReservation` in `test/knownbugs`, as an expected failure.
 
-### 28. [A dead executor's large commit blocks other large commits during an upgrade](bugs/dead-stage-blocks-commits-at-version-1.md)
+### 29. [A dead executor's large commit blocks other large commits during an upgrade](bugs/dead-stage-blocks-commits-at-version-1.md)
 
 - **Trigger:** At format version 1, an executor dies while it publishes a large commit that the leader would refuse. The workspace's other large commits exit 76, by the code for 15 minutes.
 - **Cause:** `GuardVersion1Commit` answers `busy`, and only the dead sender appends the rejection (U1). It came with [the leader's refusals](bugs/release-bugs-during-an-upgrade.md).
 - **Suggested fix:** Let the leader append the rejection.
 - **Test:** None yet.
 
-### 29. [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
+### 30. [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
 
 - **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
 - **Cause:** Earlier releases record a clean reboot and a power loss alike. It came with [the stricter check](bugs/torn-uncommitted-edit-is-committed.md).
 - **Suggested fix:** None: accepting those files would also commit torn ones.
 - **Test:** None yet.
 
-### 30. [A mount point stays inaccessible after the executor's disk is lost](bugs/mount-point-stays-closed.md)
+### 31. [A mount point stays inaccessible after the executor's disk is lost](bugs/mount-point-stays-closed.md)
 
 - **Trigger:** An overlay was mounted on another user's directory, and the machine restarts without the executor's data directory. That directory keeps the mode 01000.
 - **Cause:** Only the mount's record had the earlier mode. It came with [closing the directory](bugs/unrecovered-mount-is-empty.md).
 - **Suggested fix:** Keep the earlier mode in an attribute of the directory.
 - **Test:** None yet.
 
-### 31. [The first repeat of `mount --request-id` is `busy`](bugs/keyed-mount-waits-for-a-commit.md)
+### 32. [The first repeat of `mount --request-id` is `busy`](bugs/keyed-mount-waits-for-a-commit.md)
 
 - **Trigger:** A commit of that mount is waiting for storage.
 - **Cause:** The repeat takes the mount's lock, to [protect it from a late cancellation](bugs/late-cancellation-removed-a-replayed-mount.md).
