@@ -180,7 +180,7 @@ func (s *suite) stopWorkers() {
 
 func (s *suite) saveHistory() {
 	if s.t.Failed() {
-		file, err := os.Create(filepath.Join(s.cluster.Directory, "history.jsonl"))
+		file, err := os.Create(filepath.Join(s.cluster.Directory, testcluster.HistoryFileName))
 		require.NoError(s.t, err)
 		require.NoError(s.t, errors.Join(s.history.WriteOperations(file), file.Close()))
 	}

@@ -47,7 +47,7 @@ func playMountPair(t *testing.T, cluster *testcluster.Cluster, seed uint64) {
 			edit, err := workload.ChooseEdit(random, mounts[0].Path)
 			require.NoError(t, err)
 			if strings.HasPrefix(edit.Description, "link ") {
-				continue // Only a plain rebase separates hard links.
+				continue // A live rebase keeps every hard link, and a plain one separates some.
 			}
 			history = append(history, label+": "+edit.Description)
 			require.Equal(t, edit.Apply(mounts[0].Path) == nil, edit.Apply(mounts[live].Path) == nil, "%q", history)

@@ -280,7 +280,10 @@ func (c *Cluster) cleanUp() {
 	removeTree(c.t, c.Directory)
 }
 
-// saveLogs copies the nodes' logs into $SNAPWS_LOG_DIRECTORY, if that is set.
+// HistoryFileName names the file in Cluster.Directory to which a failed test writes its recorded requests.
+const HistoryFileName = "history.jsonl"
+
+// saveLogs copies the nodes' logs, and the history of requests if the test wrote one, into $SNAPWS_LOG_DIRECTORY, if that is set.
 func (c *Cluster) saveLogs() {
 	root := os.Getenv("SNAPWS_LOG_DIRECTORY")
 	if root == "" {
@@ -291,6 +294,9 @@ func (c *Cluster) saveLogs() {
 	for _, node := range c.ListNodes() {
 		data, _ := os.ReadFile(node.LogFile) // A node that never started has no log.
 		assert.NoError(c.t, os.WriteFile(filepath.Join(directory, node.Name+".log"), data, 0o644))
+	}
+	if data, err := os.ReadFile(filepath.Join(c.Directory, HistoryFileName)); err == nil {
+		assert.NoError(c.t, os.WriteFile(filepath.Join(directory, HistoryFileName), data, 0o644))
 	}
 	c.t.Logf("the whole logs are in %s", directory)
 }

@@ -3,10 +3,6 @@ package workload
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/quillfern/snapws/client"
@@ -60,8 +56,12 @@ func (s *Session) resumeCheckpoint(ctx context.Context, checkpointID string) boo
 		resumed.adoptMount(mount)
 		return err
 	})
+	var mountLinks hardLinks
 	if operation.Outcome = classifyError(err); err == nil {
 		listing, scanErr := tree.Scan(resumed.path)
+		if scanErr == nil {
+			mountLinks, scanErr = listHardLinks(resumed.path)
+		}
 		operation.Observed, operation.IsObserved = history.NewSnapshot(listing), scanErr == nil || resumed.reportFailure("first read of a checkpoint", scanErr)
 	} else {
 		resumed.checkFailedMount(operation, isRetryable(err))
@@ -74,26 +74,12 @@ func (s *Session) resumeCheckpoint(ctx context.Context, checkpointID string) boo
 	s.removeOriginal(ctx)
 	resumed.original = new(*s)
 	*s = resumed
+	earlierLinks := s.listReferenceLinks()
 	if err := separateHardLinks(s.reference); err != nil {
 		s.History.AddViolation("the test cannot separate the hard links of its reference directory: %w", err)
 	}
+	s.adoptHardLinks(earlierLinks, mountLinks)
 	return true
-}
-
-// separateHardLinks gives each name of a file in directory its own inode, as a checkpoint does.
-func separateHardLinks(directory string) error {
-	return tree.Walk(directory, func(relativePath string, entry fs.DirEntry) error {
-		info, err := entry.Info()
-		if err != nil || !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink == 1 {
-			return err
-		}
-		path := filepath.Join(directory, relativePath)
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600), os.Chmod(path, info.Mode()), tree.SetModifiedTime(path, info.ModTime()))
-	})
 }
 
 // checkOriginalCannotCommit follows an accepted commit. If that saved journal lines which the original mount holds too, no union may add them again.

@@ -178,9 +178,18 @@ func (s *Session) checkFailedMount(operation *history.Operation, isErrorAllowed 
 // observeSnapshot makes the reference a copy of the mount, and records the content.
 func (s *Session) observeSnapshot(operation *history.Operation) bool {
 	s.Generation = operation.Generation
+	var earlierLinks hardLinks
+	if operation.Kind == history.Rebase {
+		earlierLinks = s.listReferenceLinks()
+	}
 	if err := errors.Join(os.RemoveAll(s.reference), os.Mkdir(s.reference, 0o755), tree.Copy(s.path, s.reference)); err != nil {
 		return s.reportFailure("first read", err)
 	}
+	mountLinks, err := listHardLinks(s.path)
+	if err != nil {
+		return s.reportFailure("first read", err)
+	}
+	s.adoptHardLinks(earlierLinks, mountLinks)
 	listing := s.scanReference()
 	operation.Observed, operation.ObservedDirectoryIDs, operation.IsObserved = history.NewSnapshot(listing), s.identifyDirectories(listing), true
 	return true
@@ -332,7 +341,7 @@ func (s *Session) Rebase(ctx context.Context, merge client.MergeMode) bool {
 		if release = s.Executor.useFiles(); statusErr != nil || s.isLost() {
 			return s.finishOperation(operation, statusErr)
 		} else if status.Generation == s.Generation {
-			// The mount may have been rebased onto the same generation, which separates hard links. So the session ends.
+			// The mount may have been rebased onto the same generation, which can separate hard links. So the session ends.
 			s.compareWithReference()
 			return s.finishOperation(operation, nil)
 		}
