@@ -38,6 +38,9 @@ func (m *merger) mergeGroups(ctx context.Context, changes changeList, replacedHe
 			}
 		}
 	}
+	if err := g.mergeRevertedReplays(ctx, changes); err != nil {
+		return nil, err
+	}
 	return slices.DeleteFunc(slices.Clone(changes), func(listed listedChange) bool { return g.isDecided[listed.GetPath()] }), g.classifier.readErr
 }
 

@@ -93,6 +93,11 @@ func (l *CommitState) forEachPendingChange(visit func(manifest.Entry)) error {
 	return nil
 }
 
+// isSameWork reports whether the commit of the replayed response has saved the work of the open request. Skipping a change relies on that.
+func (l *CommitState) isSameWork(response *pb.CommitResponse) bool {
+	return response.GetChanged() && !l.state.GetOpenRequest().GetHasInheritedKey()
+}
+
 // addSuperseding returns the superseding outcome after the pending commit got the replayed response.
 func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOutcome, error) {
 	previous := l.state.GetSuperseding()
@@ -101,12 +106,13 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 		return previous, nil
 	}
 	outcome := &pb.CommitOutcome{RequestKey: l.state.GetPending().GetCommand().GetRequestKey(), Response: response}
+	if previous.GetResponse().GetGeneration() > response.GetGeneration() { // listRevertedReplays needs the newest generation.
+		outcome.RequestKey, outcome.Response = previous.GetRequestKey(), previous.GetResponse()
+	}
 	// Only the content of a path's last replay can be skipped: a return to an earlier one is new work.
 	latestDigests := map[string]string{}
 	// A resumed mount can repeat the last commit of its original.
 	isOwnCommit := response.GetChanged() && response.GetGeneration() == l.state.GetLastGeneration()
-	// Skipping a change relies on the first commit having saved the same work.
-	isSameWork := response.GetChanged() && !l.state.GetOpenRequest().GetHasInheritedKey()
 	err := l.forEachPendingChange(func(entry manifest.Entry) {
 		saved, digest := l.saved[entry.Path], computeChangeDigest(entry)
 		if isOwnCommit && (digest == saved.resumedDigest || entry.Kind == manifest.Directory || l.savedTree.Get(entry.Path).Kind == manifest.Directory) {
@@ -114,7 +120,7 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 		}
 		isCovered[entry.Path], hasNewChange, latestDigests[digest[:pathDigestBytes]] = true, true, digest
 		// A checkpointed change can hold other work than that of this key, as can a path that the mount's own commit lacks.
-		if isSameWork && saved.changeSetID == "" && (!isOwnCommit || uint64(saved.baseGeneration) == response.GetGeneration()) {
+		if l.isSameWork(response) && saved.changeSetID == "" && (!isOwnCommit || uint64(saved.baseGeneration) == response.GetGeneration()) {
 			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(digest))
 		}
 	})
@@ -225,20 +231,52 @@ func (l *CommitState) removeSkippedReplays(changes changeList, skipped []*pb.Ski
 	return changes, skipped
 }
 
-// removeUndoneChanges stops covering the paths that capture selects, and that are not among its changes.
-func (l *CommitState) removeUndoneChanges(capture *snapshot.Capture, changes changeList) error {
-	outcome := l.state.GetSuperseding()
-	if len(outcome.GetResponse().GetSkipped()) == 0 && capture.Selection == nil {
-		return l.storeSuperseding(replaceCoveredPaths(outcome, slices.Collect(convertAll(slices.Values(changes), listedChange.GetPath))))
-	}
-	remaining := removeCoveredPaths(outcome, func(path string) bool {
+// listUndonePaths returns the covered paths that capture selects, and that are not among its changes, in order.
+func (l *CommitState) listUndonePaths(capture *snapshot.Capture, changes changeList) []string {
+	return slices.DeleteFunc(sortKeys(listCoveredPaths(l.state.GetSuperseding())), func(path string) bool {
 		_, isChanged := changes.find(path)
-		return !isChanged && isSelected(capture, path)
+		return isChanged || !isSelected(capture, path)
 	})
-	if remaining != nil && remaining != outcome {
+}
+
+// lookUpFirstResult returns the result that storage will replay for the request's key, or nil. With a result, this commit saves nothing.
+func (c *commit) lookUpFirstResult(ctx context.Context) (*pb.Result, error) {
+	if c.request.GetRequestKey() == "" {
+		return nil, nil
+	}
+	result, err := c.lookUpRequest(ctx, newCommitLookup(c.workspaceID.Bytes(), c.request.GetRequestKey(), c.requestDescription))
+	if result != nil {
+		return result, nil
+	}
+	return nil, err
+}
+
+// removeUndoneChanges stops covering the paths of listUndonePaths, or returns a conflict if the head keeps their changes.
+func (c *commit) removeUndoneChanges(ctx context.Context) error {
+	outcome := c.state.GetSuperseding()
+	if len(outcome.GetResponse().GetSkipped()) == 0 && c.capture.Selection == nil {
+		return c.storeSuperseding(replaceCoveredPaths(outcome, slices.Collect(convertAll(slices.Values(c.changes), listedChange.GetPath))))
+	}
+	undonePaths := c.listUndonePaths(c.capture, c.changes)
+	if len(undonePaths) == 0 {
+		return nil
+	}
+	first, err := c.lookUpFirstResult(ctx)
+	if first == nil && err == nil {
+		err = c.checkRevertedReplays(ctx, undonePaths)
+	}
+	if err != nil {
+		return err
+	}
+	if first != nil && (first.GetError() != nil || !c.isSameWork(c.newReplayedResponse(first)) ||
+		first.GetGeneration().GetGeneration() <= outcome.GetResponse().GetGeneration()) {
+		return nil // The key's first commit cannot have undone these changes, so the next commit must check them.
+	}
+	remaining := removeCoveredPaths(outcome, func(path string) bool { _, isUndone := slices.BinarySearch(undonePaths, path); return isUndone })
+	if remaining != nil && first == nil {
 		remaining.SkippableDigests = nil // The head keeps what was undone, such as the source of a rename, so skipping the rest gives a mixture.
 	}
-	return l.storeSuperseding(remaining)
+	return c.storeSuperseding(remaining)
 }
 
 // resolveReplayedChanges keeps the replayed changes in c.changes, skips them, or refuses the commit, as the request says.
@@ -247,7 +285,7 @@ func (c *commit) resolveReplayedChanges(ctx context.Context) error {
 		return nil
 	}
 	mode := c.request.GetReplayedChanges()
-	if err := c.removeUndoneChanges(c.capture, c.changes); err != nil || c.state.GetSuperseding() == nil || mode == pb.ReplayedChanges_REPLAYED_CHANGES_SAVE {
+	if err := c.removeUndoneChanges(ctx); err != nil || c.state.GetSuperseding() == nil || mode == pb.ReplayedChanges_REPLAYED_CHANGES_SAVE {
 		return err
 	}
 	outcome := c.state.GetSuperseding()
@@ -263,13 +301,8 @@ func (c *commit) resolveReplayedChanges(ctx context.Context) error {
 		}
 		return c.storeSuperseding(outcome)
 	}
-	if key := c.request.GetRequestKey(); key != "" {
-		// Storage replays the result of a used key, so this commit saves nothing.
-		if result, err := c.lookUpRequest(ctx, newCommitLookup(c.workspaceID.Bytes(), key, c.requestDescription)); result != nil {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	if first, err := c.lookUpFirstResult(ctx); first != nil || err != nil {
+		return err
 	}
 	path, advice := replayed[0].GetPath(), "Leave the replayed changes out with --replayed-changes=skip"
 	if mixedPath != "" {

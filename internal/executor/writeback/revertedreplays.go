@@ -1,0 +1,62 @@
+package writeback
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// A replayed change is reverted if the mount has undone it, and the key's first commit is newer than the mount's base.
+// The mount then has no change at that path, although the head has the first commit's. The run may have meant to drop
+// its duplicate or to change the path again, as by deleting a temporary file. So that is a conflict, which a rebase resolves.
+
+const reasonRevertedReplay = "this mount undid a replayed change of it"
+
+// listRevertedReplays returns the undonePaths that conflict if the head's content differs from the mount's.
+func (l *CommitState) listRevertedReplays(capture *snapshot.Capture, undonePaths []string) []string {
+	return slices.DeleteFunc(slices.Clone(undonePaths), func(path string) bool {
+		return uint64(l.getBaseGeneration(path)) >= l.state.GetSuperseding().GetResponse().GetGeneration() ||
+			!capture.Tree.Get(path).HasSameContent(l.savedTree.Get(path)) || l.isRegenerableIn(path, capture.Tree)
+	})
+}
+
+// checkRevertedReplays returns a conflict for the reverted replays among undonePaths.
+func (c *commit) checkRevertedReplays(ctx context.Context, undonePaths []string) error {
+	paths := c.listRevertedReplays(c.capture, undonePaths)
+	head, err := c.readHead(ctx, paths)
+	if err != nil {
+		return err
+	}
+	var conflicts []*pb.Conflict
+	for _, path := range paths {
+		if upstream := head.entries[path]; len(conflicts) < MaxReservedPaths && !upstream.entry.HasSameContent(c.capture.Tree.Get(path)) {
+			generation := cmp.Or(upstream.changedGeneration, upstream.readGeneration) // A path below a deleted directory has no history.
+			conflicts = append(conflicts, &pb.Conflict{Path: []byte(path), Generation: uint64(generation), Author: upstream.author, Labels: upstream.labels})
+		}
+	}
+	return c.explainCommittedChanges(conflicts, reasonRevertedReplay)
+}
+
+// mergeRevertedReplays applies --ours and --theirs to the reverted replays, and to their atomic groups.
+func (g groupMerger) mergeRevertedReplays(ctx context.Context, changes changeList) error {
+	for _, path := range g.listRevertedReplays(g.capture, g.listUndonePaths(g.capture, changes)) {
+		entry := g.capture.Tree.Get(path)
+		if entry.HasSameContent(g.head.Get(path)) {
+			continue
+		}
+		if group := g.classifier.Classify(path).Group; group != nil && !g.isDecided[path] {
+			if err := g.mergeGroup(ctx, group, reasonAtomic); err != nil {
+				return err
+			}
+		}
+		if choice := g.getChoice(path); choice == neither {
+			g.unresolved[path] = reasonRevertedReplay
+		} else if choice == ours && !g.isDecided[path] {
+			g.entries[path] = entry
+		}
+	}
+	return nil
+}
