@@ -14,6 +14,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -209,7 +210,9 @@ func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished
 	if err := s.addReadDependencies(i); err != nil {
 		return false, err
 	}
-	recovered, err := s.backend.Recover(ctx, s.newSpec(i))
+	spec := s.newSpec(i)
+	spec.Saved = i.commitState.AddCaptureOptions(snapshot.CaptureOptions{}).Saved
+	recovered, err := s.backend.Recover(ctx, spec)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	} else if err != nil {

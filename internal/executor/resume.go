@@ -83,6 +83,9 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	spec := s.newSpec(next)
 	spec.Changes, spec.ReadChunk, spec.ExemptBytes = plan.Changes, plan.ReadChunk, description.GetState().GetRebased().GetExemptBytes()
 	spec.Layouts = description.GetLayouts()
+	for _, path := range description.GetTornPaths() {
+		spec.TornPaths = append(spec.TornPaths, string(path))
+	}
 	if err := s.mountSnapshot(ctx, next, spec); err != nil {
 		if size := plan.CountNewBytes() - spec.ExemptBytes; apierror.HasCode(err, apierror.NoSpace) && spec.SizeLimit > 0 && size > spec.SizeLimit {
 			return apierror.New(apierror.LimitExceeded, "checkpoint %s has %d bytes of changed files, and the mount's size limit is %d",
@@ -97,7 +100,7 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	if err := next.commitState.RecordFileIDs(ctx, plan.Changes, capture); err != nil {
 		return err
 	}
-	if err := inheritTornFiles(ctx, capture, description.GetTornPaths()); err != nil {
+	if err := inheritTornFiles(ctx, capture, spec.TornPaths); err != nil {
 		return err
 	}
 	s.recoverRebasedView(ctx, next)
@@ -112,7 +115,7 @@ func (s *service) newSinglePassCapture(i *instance) writeback.CaptureFunc {
 }
 
 // inheritTornFiles makes a resumed mount refuse to save the files at paths, as the original does.
-func inheritTornFiles(ctx context.Context, captureMount writeback.CaptureFunc, paths [][]byte) error {
+func inheritTornFiles(ctx context.Context, captureMount writeback.CaptureFunc, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}

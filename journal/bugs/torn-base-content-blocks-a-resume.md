@@ -1,8 +1,8 @@
-# A checkpoint from after a power loss cannot be resumed on an overlay
+# A checkpoint from after a power loss could not be resumed on an overlay
 
-- **Status:** open.
-- **Found by:** an independent tester (a model).
-- **Trigger:** A run committed a file and then changed it back to the content of its base, and the file looks torn after a power loss. `mount --checkpoint` of a later checkpoint exits 75.
-- **Cause:** `MarkTornFiles` marks by inode, and the resumed overlay has no file of its own at that path (CP3, CP9).
-- **Suggested fix:** Mark such a file by its path.
-- **Test:** None yet.
+- **Found by** an independent tester (a model).
+- **Symptom.** A run committed a file and then changed it back to the content of its base, and the file looked torn after a power loss. `mount --checkpoint` of a later checkpoint exited 75 (CP3, CP9).
+- **Cause.** `MarkTornFiles` marks by inode, and the resumed overlay had no file of its own at that path.
+- **Fix.** The overlay copies each of `Spec.TornPaths` up before it is published. A mark by path would not follow a rename.
+- **Cost.** Such a file counts against the size limit, as it did in the original mount.
+- **Test.** `TestCheckpointResumesATornFileThatEqualsItsBase` in `test/fault`.

@@ -11,15 +11,21 @@ and advanced a torn file's ctime, so that the next commit saved it.
 (or fits one block), and has no hole or tail of zeros. [A clean shutdown](check-for-torn-files-refuses-too-much.md) opens no such interval. A live rebase runs the check too,
 and `commit --accept-torn-files` confirms a whole mount.
 
+A rename, link or `chmod` after the reboot moved the ctime out of the interval, and the next commit saved the torn file. Recovery now captures the mount once for each interval, before it attaches an overlay,
+and marks each suspect by its inode, size, mtime and atime (`snapshot/tornmarks.go`). Only a write or `touch -a`, which release 9f07e9e documents, ends a mark. `FS_NOATIME_FL` keeps a read from doing so.
+
 **Why not refuse every uncommitted file.** A file that the run synced must stay committable (K13, M9). Take two runs: one writes `a` and calls `fsync`; the other writes `a`, which the kernel
 writes back, and then `b`, which the power loss undoes. Both can leave the same bytes and metadata on the disk, so no check can accept the first and refuse the second.
 
-**Cost.** After an unclean shutdown, an intact uncommitted file that is empty, sparse, block-aligned or overwritten at its saved size needs a confirmation. The time of the check was not measured.
+**Cost.** After an unclean shutdown, an intact uncommitted file that is empty, sparse, block-aligned or overwritten at its saved size needs a confirmation. The hashing of the first commit after it moves into recovery, and includes excluded files. Neither time was measured.
 
 **Not covered.**
 
 - The second run above: the saved file is an earlier version that the run's file really had. A file that was both overwritten in place and extended can also mix old and new blocks.
-- Any change of the ctime after the reboot, also by a rename or `chmod`, counts as the run's acceptance, as `touch -a` does.
+- An append to a torn file counts as writing it again. On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` ends a mark.
 - On a shared file system, a writeback error that another program's `syncfs` has seen while the executor was dead. The kernel keeps no record of it.
 
-**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation` and `TestLiveRebaseRefusesATornFile` in `test/fault`. `TestModeChangeAcceptsATornFile` shows an open case, as an expected failure.
+**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation`, `TestLiveRebaseRefusesATornFile` and `TestMetadataChangeDoesNotConfirmATornFile` in `test/fault`.
+
+The stricter check had weakened two older tests. An empty file refused the whole commit of `TestEditThatAPowerLossToreIsNotCommitted`, whatever became of the edits, so it now also commits each edit alone.
+`TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss` confirmed its files unseen. It now requires the refusal first, and compares the whole saved tree with the mount.

@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -13,26 +12,6 @@ import (
 )
 
 // This file has the expected failures that need a disk which can lose power.
-
-// The script syncs the state that a power loss leaves of an unsynced file.
-func TestModeChangeAcceptsATornFile(t *testing.T) {
-	f := newDiskFixture(t, testcluster.Overlay, "ext4")
-	path := f.mountOnDisk("run")
-	f.runScript(path, ": >edited; sync -f .")
-	f.cutPower()
-	f.reboot()
-	_, err := f.commit(path)
-	require.ErrorIs(t, err, client.ErrBaseDamaged)
-	f.runScript(path, "chmod 600 edited")
-	expectedfailure.Run(t, "torn-uncommitted-edit-is-committed", `^the head has "" for the torn file`, func() error {
-		if _, err := f.commit(path); errors.Is(err, client.ErrBaseDamaged) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		return fmt.Errorf("the head has %q for the torn file", f.runScript(f.mountHead(), "cat edited"))
-	})
-}
 
 // The run outlives its executor, as during an orderly shutdown, and its file reaches the disk.
 func TestCleanRebootRefusesAFileThatOutlivedTheExecutor(t *testing.T) {

@@ -338,8 +338,11 @@ func TestEditThatAPowerLossToreIsNotCommitted(t *testing.T) {
 		f.runScript(path, "echo new >temporary; mv temporary edited; echo more >>kept/file; touch other; sync other")
 		f.cutPower()
 		f.reboot()
-		if _, err := f.commit(path); err != nil {
-			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+		// The empty file "other" refuses a whole commit, whatever the check makes of the edits. So each edit is also committed alone.
+		for _, paths := range [][]string{nil, {"edited"}, {"kept/file"}} {
+			if _, err := f.executor.Client.Commit(f.t.Context(), path, client.CommitOptions{Paths: paths}); err != nil || paths == nil {
+				require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+			}
 		}
 		head := f.mountHead()
 		require.Contains(f.t, []string{"old\n", "new\n"}, f.runScript(head, "cat edited"))

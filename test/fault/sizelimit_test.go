@@ -155,11 +155,15 @@ func TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss(t *testing.T) {
 	requireFilled(t, mount.Path+"/large", byteCount)
 	require.Zero(t, fillFile(t, mount.Path+"/more"))
 	require.NoError(t, os.Remove(mount.Path+"/empty1"), "the overlay is writable")
-	_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true}) // The empty files may be torn.
+	_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	require.ErrorContains(t, err, `"empty10" may be incomplete`)
+	_, err = executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{AcceptTornFiles: true})
 	require.NoError(t, err)
 	saved := cluster.Mount(executor, "ws", client.MountOptions{})
 	requireFilled(t, saved.Path+"/large", byteCount)
 	require.FileExists(t, fmt.Sprint(saved.Path, "/empty", fileCount-1))
+	testcluster.RunTool(t, "diff", "-r", mount.Path, saved.Path)
 }
 
 // Another program fills the disk while the executor is down. A light run loses nothing, and a run that did lose writes cannot commit.

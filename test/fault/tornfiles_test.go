@@ -159,3 +159,61 @@ func TestLiveRebaseRefusesATornFile(t *testing.T) {
 		})
 	}
 }
+
+// The first script syncs the states that a power loss leaves of unsynced files. No call precedes the first change of their metadata.
+func TestMetadataChangeDoesNotConfirmATornFile(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, "seq 9999 >overwritten; : >saved")
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, ": >edited; : >temporary; echo x | dd of=overwritten conv=notrunc status=none; sync -f .")
+		f.cutPower()
+		f.reboot()
+		for _, script := range []string{
+			"chmod 600 edited; mv overwritten moved; ln temporary linked; rm temporary; mv saved intact; : >new",
+			"cat edited moved linked; chmod -R go-rwx .; cat edited moved linked",
+		} {
+			f.runScript(path, script)
+			_, err = f.commit(path)
+			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+			require.ErrorContains(f.t, err, `"edited" may be incomplete, and so may 2 other file(s), such as ["linked" "moved"]`)
+			f.executor.Kill()
+			f.executor.Restart()
+		}
+		f.runScript(path, "touch -a moved; cat moved; chmod 644 moved; echo new >edited; : >linked")
+		_, err = f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, "diff -r . "+f.mountHead())
+	})
+}
+
+func TestCheckpointResumesATornFileThatEqualsItsBase(t *testing.T) {
+	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
+		for name, script := range map[string]string{"new-time": ": >empty", "base-time": ": >empty; touch -d 2001-01-01 empty"} {
+			t.Run(variant+"-"+name, func(t *testing.T) {
+				f := newDiskFixture(t, variant, "ext4")
+				path := ""
+				for _, step := range [][2]string{{"base", "touch -d 2001-01-01 empty"}, {"run", "echo saved >empty"}} {
+					path = f.mountOnDisk(step[0])
+					f.runScript(path, step[1])
+					_, err := f.commit(path)
+					require.NoError(t, err)
+				}
+				f.runScript(path, script+"; sync -f .")
+				f.cutPower()
+				f.reboot()
+				checkpoint, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
+				require.NoError(t, err)
+				path = f.Mount(f.executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
+				f.runScript(path, "chmod 600 empty; cat empty")
+				_, err = f.commit(path)
+				require.ErrorContains(t, err, `"empty" may be incomplete`)
+				f.runScript(path, "touch -a empty")
+				_, err = f.commit(path)
+				require.NoError(t, err)
+				require.Empty(t, f.runScript(f.mountHead(), "cat empty"))
+			})
+		}
+	}
+}

@@ -77,14 +77,14 @@ type Scanner struct {
 	// mayChangeModes lets an unprivileged executor read its own files that deny reading.
 	mayChangeModes bool
 	hashedBytes    atomic.Int64
+	// createdNanos is the result of GetFileClock in NewScanner.
+	createdNanos int64
 
 	// mutex guards the remaining fields and temporary mode changes.
 	mutex sync.Mutex
-	// tornMarks maps the inode of each file of MarkTornFiles to its ctime then. It is nil until loadTornMarks has read it.
-	tornMarks map[uint64]int64
-	// confirmedNanos is the end of the last of the LossIntervals that the caller has confirmed.
-	confirmedNanos int64
-	cache          map[fileVersion]cachedFile
+	// torn has nil maps until loadTornState has read it.
+	torn  tornState
+	cache map[fileVersion]cachedFile
 	// previousTree is the tree of the last capture, or the base's. previousRoot has its nodes, if IsUpper is set.
 	previousTree manifest.Tree
 	previousRoot *node
@@ -113,6 +113,7 @@ func NewScanner(config ScannerConfig) (*Scanner, error) {
 		return nil, os.NewSyscallError("fstat", err)
 	}
 	s := &Scanner{ScannerConfig: config, device: stat.Dev, isMultigrain: hasMultigrainTimestamps(config.Root), cache: map[fileVersion]cachedFile{}}
+	s.createdNanos = GetFileClock()
 	s.tracksMappedWrites = config.Base == nil || tracksMappedWrites(config.Root)
 	if config.Base != nil {
 		s.baseTree, s.resolveFlags, s.mayChangeModes = config.Base.Tree(), unix.RESOLVE_NO_XDEV, os.Geteuid() != 0

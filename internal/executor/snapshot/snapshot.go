@@ -68,11 +68,15 @@ type Spec struct {
 	BeforeCopy func(directory string)
 	// Caller must be permitted to use Target.
 	Caller Credentials
+	// Saved is CaptureOptions.Saved. Recover needs it to mark the files that a power loss may have torn.
+	Saved *manifest.Tree
 
 	// Changes are applied on top of Base before the mount is published.
 	Changes []manifest.Entry
 	// Layouts keeps the files of Changes as small as they were in another mount. Only a backend with size limits uses it.
 	Layouts []*pb.FileLayout
+	// TornPaths are files that need their own inodes and data, also if they equal those of Base, so that Capture.MarkTornFiles can mark them.
+	TornPaths []string
 	// ReadChunk supplies the content of the files in Changes.
 	ReadChunk ChunkReader
 	// Replaces is the mount that now occupies Target, or nil. Mount then fails as
@@ -82,6 +86,9 @@ type Spec struct {
 	// CheckReplaced is the check that Unmount would take for Replaces.
 	CheckReplaced func(*Capture) error
 }
+
+// HasChanges reports whether the mount starts with files of its own.
+func (s Spec) HasChanges() bool { return len(s.Changes)+len(s.TornPaths) > 0 }
 
 // Backend creates mounts. The caller serializes the calls that concern one target.
 type Backend interface {

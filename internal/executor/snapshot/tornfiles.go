@@ -1,13 +1,9 @@
 package snapshot
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"unsafe"
 
@@ -16,17 +12,12 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/gitindex"
 	"github.com/quillfern/snapws/internal/format/manifest"
-	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 // A power loss can keep a file's new name or size without its data. Nothing tells afterwards whether the run had synced
 // the file, and one that it had must stay committable. So a file of a LossInterval is refused, unless the disk shows that its writeback finished.
 
-const (
-	// tornMarksName and tornConfirmationName are the files in ScannerConfig.TornFilesDirectory that hold Scanner.tornMarks and Scanner.confirmedNanos.
-	tornMarksName, tornConfirmationName = "torn-files.json", "torn-confirmation.json"
-	maxReportedTornPaths                = 10
-)
+const maxReportedTornPaths = 10
 
 // findTornFiles returns the selected files of tree that differ from options.Saved and may be incomplete.
 // Without options.AllowTornFiles, it returns base_damaged if there are any.
@@ -34,20 +25,12 @@ func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureO
 	if options.Saved == nil || options.SinglePass && !options.RefuseTornFiles {
 		return nil, nil
 	}
-	if err := s.loadTornState(); err != nil || len(s.tornMarks) == 0 && s.findLastLossNanos() <= s.confirmedNanos {
+	if err := s.loadTornState(); err != nil || len(s.torn.changedNanos) == 0 && s.findLastLossNanos() <= s.torn.confirmedNanos {
 		return nil, err
 	} else if options.ConfirmTornFiles {
 		return nil, s.confirmTornFiles()
 	}
-	for before, after := range manifest.Diff(*options.Saved, tree) {
-		isSaved := before.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks)
-		if after.Kind != manifest.File || isSaved || options.Selection != nil && !options.Selection.Contains(after.Path) {
-			continue
-		}
-		if s.isTorn(root.findDescendant(after.Path), before, after) && !s.isWholeGitIndex(tree, after) {
-			paths = append(paths, after.Path)
-		}
-	}
+	paths = s.listTornFiles(root, *options.Saved, tree, options.Selection, s.LossIntervals)
 	if len(paths) == 0 || options.AllowTornFiles {
 		return paths, nil
 	}
@@ -67,17 +50,30 @@ func (s *Scanner) findLastLossNanos() (endNanos int64) {
 	return endNanos
 }
 
-// isTorn reports whether file, whose node is n, has not changed since it was marked, or last changed in a LossInterval and may lack data.
-func (s *Scanner) isTorn(n *node, saved, file manifest.Entry) bool {
-	if !n.hasLocalData() || n.version.changedNanos == 0 {
-		return false
+// listTornFiles returns the files of tree that differ from saved and may be incomplete. selection may be nil.
+func (s *Scanner) listTornFiles(root *node, saved, tree manifest.Tree, selection Selection, intervals []LossInterval) (paths []string) {
+	for before, after := range manifest.Diff(saved, tree) {
+		isSaved := before.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks)
+		if after.Kind != manifest.File || isSaved || selection != nil && !selection.Contains(after.Path) {
+			continue
+		}
+		if s.isTorn(root.findDescendant(after.Path), before, after, intervals) && !s.isWholeGitIndex(tree, after) {
+			paths = append(paths, after.Path)
+		}
 	}
-	changedNanos := n.version.changedNanos
-	if changedNanos <= s.tornMarks[n.version.inode] {
+	return paths
+}
+
+// isTorn reports whether file, whose node is n, has a mark, or last changed in one of intervals and may lack data.
+func (s *Scanner) isTorn(n *node, saved, file manifest.Entry, intervals []LossInterval) bool {
+	if !n.hasLocalData() {
+		return false
+	} else if s.hasTornMark(n, file.Path) {
 		return true
 	}
-	return slices.ContainsFunc(s.LossIntervals, func(interval LossInterval) bool {
-		return interval.EndNanos > s.confirmedNanos && interval.StartNanos <= changedNanos && changedNanos < interval.EndNanos
+	changedNanos := n.version.changedNanos
+	return changedNanos != 0 && slices.ContainsFunc(intervals, func(interval LossInterval) bool {
+		return interval.EndNanos > s.torn.confirmedNanos && interval.StartNanos <= changedNanos && changedNanos < interval.EndNanos
 	}) && !s.hasFinishedWriteback(saved, file)
 }
 
@@ -100,62 +96,6 @@ func (s *Scanner) isWholeGitIndex(tree manifest.Tree, file manifest.Entry) bool 
 	defer index.Close()
 	data, err := io.ReadAll(io.LimitReader(index, file.Size))
 	return err == nil && gitindex.HasValidChecksum(data)
-}
-
-// loadTornState needs the mutex.
-func (s *Scanner) loadTornState() error {
-	if s.tornMarks != nil || s.TornFilesDirectory == "" {
-		return nil
-	}
-	marks := map[uint64]int64{}
-	for name, value := range map[string]any{tornMarksName: &marks, tornConfirmationName: &s.confirmedNanos} {
-		path := filepath.Join(s.TornFilesDirectory, name)
-		data, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(data, value)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("load %q: %w", path, err)
-		}
-	}
-	s.tornMarks = marks
-	return nil
-}
-
-// confirmTornFiles needs the mutex. It ends the marks and the LossIntervals so far, also for later processes.
-func (s *Scanner) confirmTornFiles() error {
-	endNanos := s.findLastLossNanos()
-	if err := durable.WriteFile(filepath.Join(s.TornFilesDirectory, tornConfirmationName), fmt.Append(nil, endNanos), 0o600); err != nil {
-		return err
-	}
-	s.confirmedNanos = endNanos
-	return s.storeTornMarks(map[uint64]int64{})
-}
-
-// storeTornMarks needs the mutex.
-func (s *Scanner) storeTornMarks(marks map[uint64]int64) error {
-	data, err := json.Marshal(marks)
-	if err != nil {
-		return err
-	}
-	s.tornMarks = marks
-	return durable.WriteFile(filepath.Join(s.TornFilesDirectory, tornMarksName), data, 0o600)
-}
-
-// MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until their ctime advances.
-// The mount must have been created with those files among its changes.
-func (c *Capture) MarkTornFiles(paths [][]byte) error {
-	s, marks := c.scanner, map[uint64]int64{}
-	for _, path := range paths {
-		n := c.root.findDescendant(string(path))
-		if n == nil || !n.hasLocalData() || n.version.changedNanos == 0 {
-			return apierror.New(apierror.Busy, "%q changed before it was marked as incomplete", path)
-		}
-		marks[n.version.inode] = n.version.changedNanos
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.storeTornMarks(marks)
 }
 
 // lacksData reports whether a file has a range that was never written, or has grown by zeros. Formats that pad with zeros fill their last sector.

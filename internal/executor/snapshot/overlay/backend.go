@@ -274,7 +274,7 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 }
 
 // Recover implements snapshot.Backend.
-func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
+func (b *Backend) Recover(ctx context.Context, spec snapshot.Spec) (snapshot.Mount, error) {
 	if !b.hasState(spec.ID) {
 		return nil, statedir.NewUnknownMountError(spec.ID)
 	}
@@ -283,7 +283,7 @@ func (b *Backend) Recover(_ context.Context, spec snapshot.Spec) (snapshot.Mount
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
 	m := b.newMount(spec, target)
-	if err := m.resume(spec); err != nil {
+	if err := m.resume(ctx, spec); err != nil {
 		if m.close(); m.volume != nil {
 			m.volume.Close()
 		}

@@ -14,6 +14,9 @@ import (
 func (m *mount) HasChangeBetween(start, end time.Time) (hasChange bool, _ error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if hasMark, err := m.scanner.HasTornMarkBetween(start.UnixNano(), end.UnixNano()); hasMark || err != nil {
+		return hasMark, err
+	}
 	upper, err := os.OpenRoot(snapshot.GetDescriptorPath(m.upper))
 	if err != nil {
 		return false, err

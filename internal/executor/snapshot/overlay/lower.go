@@ -17,7 +17,7 @@ import (
 
 // createOverlayWithChanges is createOverlay for a new upper directory, which receives spec.Changes.
 func (b *Backend) createOverlayWithChanges(ctx context.Context, spec snapshot.Spec, directory int) (int, error) {
-	if len(spec.Changes) == 0 {
+	if !spec.HasChanges() {
 		return b.createOverlay(spec, directory)
 	}
 	writable := spec

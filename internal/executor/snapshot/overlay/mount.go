@@ -76,7 +76,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	} else {
 		m.record.IsPending = false
 		// Recovery deletes a pending mount. Its record must be durable if it has a checkpoint's changes, or if the run's fsync would not persist it.
-		err = m.attach(spec.Caller, overlay, directory, len(spec.Changes) > 0 || !m.isReadOnly && !snapshot.OrdersMetadata(directory))
+		err = m.attach(spec.Caller, overlay, directory, spec.HasChanges() || !m.isReadOnly && !snapshot.OrdersMetadata(directory))
 	}
 	return m.closeOverlay(overlay, err)
 }
@@ -169,7 +169,7 @@ func (m *mount) swap(overlay, directory int) error {
 	return nil
 }
 
-func (m *mount) resume(spec snapshot.Spec) (err error) {
+func (m *mount) resume(ctx context.Context, spec snapshot.Spec) (err error) {
 	if m.record, err = m.backend.readRecord(m.id); err != nil {
 		return err
 	}
@@ -177,6 +177,9 @@ func (m *mount) resume(spec snapshot.Spec) (err error) {
 		return err
 	}
 	if err := m.openUpper(spec, false); err != nil {
+		return err
+	}
+	if err := m.scanner.ScanTornFiles(ctx, spec.Saved); err != nil {
 		return err
 	}
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)

@@ -56,7 +56,7 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	// The changes were on disk in the replaced mount or in a checkpoint, so they must be in this one.
-	isDurable := replaced != nil || len(spec.Changes) > 0
+	isDurable := replaced != nil || spec.HasChanges()
 	if isDurable {
 		if err := m.flusher.SyncFileSystem(); err != nil {
 			return err
@@ -192,6 +192,9 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 	m.recordRestart()
 	m.checkFlushStamp()
 	if err := errors.Join(m.scanner.RestoreModes(), m.checkUnsyncedCopy(ctx)); err != nil {
+		return err
+	}
+	if err := m.scanner.ScanTornFiles(ctx, spec.Saved); err != nil {
 		return err
 	}
 	return m.attachReadOnlyBind()

@@ -1,0 +1,220 @@
+package snapshot
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/platform/durable"
+)
+
+// A rename, link or chmod moves a file's ctime out of its LossInterval, so each torn file is marked by its inode. The mark holds until
+// the file is written or `touch -a` confirms it. The inode gets FS_NOATIME_FL, so that a read cannot pass for that confirmation.
+
+// These files in ScannerConfig.TornFilesDirectory hold the fields of a tornState.
+const (
+	tornMarksName        = "torn-files.json"
+	tornMetadataName     = "torn-metadata.json"
+	tornScanName         = "torn-scan.json"
+	tornConfirmationName = "torn-confirmation.json"
+)
+
+// tornState is the stored state of the check for torn files.
+type tornState struct {
+	// changedNanos and metadata have the ctime and the tornMetadata of each marked inode, from before its mark. Release 9f07e9e stored only the ctime.
+	changedNanos map[uint64]int64
+	metadata     map[uint64]tornMetadata
+	// scannedNanos and confirmedNanos are the ends of the last LossIntervals that ScanTornFiles has finished, and that a caller has confirmed.
+	scannedNanos, confirmedNanos int64
+}
+
+// tornMetadata is the metadata that a write or `touch -a` changes, and a rename, link, chown or chmod does not.
+type tornMetadata struct {
+	Size          int64 `json:"size"`
+	ModifiedNanos int64 `json:"mtime"`
+	AccessedNanos int64 `json:"atime"`
+}
+
+func newTornMetadata(stat *unix.Stat_t) tornMetadata {
+	return tornMetadata{stat.Size, convertToNanos(stat.Mtim), convertToNanos(stat.Atim)}
+}
+
+func (t *tornState) getFieldsByFileName() map[string]any {
+	return map[string]any{tornMarksName: &t.changedNanos, tornMetadataName: &t.metadata, tornScanName: &t.scannedNanos, tornConfirmationName: &t.confirmedNanos}
+}
+
+// loadTornState needs the mutex.
+func (s *Scanner) loadTornState() error {
+	if s.torn.changedNanos != nil || s.TornFilesDirectory == "" {
+		return nil
+	}
+	state := tornState{changedNanos: map[uint64]int64{}, metadata: map[uint64]tornMetadata{}}
+	for name, value := range state.getFieldsByFileName() {
+		path := filepath.Join(s.TornFilesDirectory, name)
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(data, value)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("load %q: %w", path, err)
+		}
+	}
+	s.torn = state
+	return nil
+}
+
+// storeTornState needs the mutex. It writes the files of names in that order.
+func (s *Scanner) storeTornState(names ...string) error {
+	for _, name := range names {
+		data, err := json.Marshal(s.torn.getFieldsByFileName()[name])
+		if err == nil {
+			err = durable.WriteFile(filepath.Join(s.TornFilesDirectory, name), data, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmTornFiles needs the mutex. It ends the marks and the LossIntervals so far, also for later processes.
+func (s *Scanner) confirmTornFiles() error {
+	previous := s.torn
+	s.torn.confirmedNanos, s.torn.changedNanos, s.torn.metadata = s.findLastLossNanos(), map[uint64]int64{}, map[uint64]tornMetadata{}
+	err := s.storeTornState(tornConfirmationName, tornMarksName)
+	if err != nil {
+		s.torn = previous
+	}
+	return err
+}
+
+// hasTornMark needs the mutex. It reports whether the file n at path is marked, and was neither written nor confirmed since.
+func (s *Scanner) hasTornMark(n *node, path string) bool {
+	changedNanos, isMarked := s.torn.changedNanos[n.version.inode]
+	if !isMarked {
+		return false
+	}
+	marked := s.torn.metadata[n.version.inode]
+	var stat unix.Stat_t
+	descriptor, err := openAt(s.Root, path, unix.O_PATH, s.resolveFlags)
+	if err == nil {
+		defer unix.Close(descriptor)
+		err = unix.Fstat(descriptor, &stat)
+	}
+	if err != nil || stat.Ino != n.version.inode || convertToNanos(stat.Mtim) != n.version.modifiedNanos { // Only n describes the captured content.
+		return n.version.changedNanos <= changedNanos || n.version.size == marked.Size && n.version.modifiedNanos == marked.ModifiedNanos
+	}
+	return convertToNanos(stat.Ctim) <= changedNanos || newTornMetadata(&stat) == marked
+}
+
+// HasTornMarkBetween reports whether a marked file had a ctime after startNanos and before endNanos, which its mark has replaced.
+func (s *Scanner) HasTornMarkBetween(startNanos, endNanos int64) (bool, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.loadTornState()
+	for _, changedNanos := range s.torn.changedNanos {
+		if startNanos < changedNanos && changedNanos < endNanos {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// ScanTornFiles marks the torn files that differ from saved, once for each LossInterval. A backend calls it while it recovers a mount.
+// It fails only if ctx ends. Another failure, as on a full disk, must not keep the run from its files:
+// their ctimes then still decide, and the next recovery scans again.
+func (s *Scanner) ScanTornFiles(ctx context.Context, saved *manifest.Tree) error {
+	if err := s.scanTornFiles(ctx, saved); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		slog.Warn("cannot mark the files that a power loss may have torn", "path", s.TornFilesDirectory, "error", err)
+	}
+	return nil
+}
+
+func (s *Scanner) scanTornFiles(ctx context.Context, saved *manifest.Tree) error {
+	s.mutex.Lock()
+	err := s.loadTornState()
+	isScanned := s.findLastLossNanos() <= max(s.torn.scannedNanos, s.torn.confirmedNanos)
+	s.mutex.Unlock()
+	if err != nil || isScanned || saved == nil {
+		return err
+	}
+	capture, err := s.Capture(ctx, CaptureOptions{Saved: saved, SinglePass: true})
+	if err != nil {
+		return err
+	}
+	defer capture.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A run can change the ctimes in a copy during the capture.
+	intervals := append(slices.Clone(s.LossIntervals), LossInterval{StartNanos: s.createdNanos, EndNanos: math.MaxInt64})
+	if err := s.markTornFiles(capture.root, s.listTornFiles(capture.root, *saved, capture.Tree, nil, intervals)); err != nil {
+		return err
+	}
+	s.torn.scannedNanos = s.findLastLossNanos()
+	return s.storeTornState(tornScanName)
+}
+
+// MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until they are written or confirmed.
+// The mount must have been created with paths as its Spec.TornPaths.
+func (c *Capture) MarkTornFiles(paths []string) error {
+	c.scanner.mutex.Lock()
+	defer c.scanner.mutex.Unlock()
+	if err := c.scanner.loadTornState(); err != nil {
+		return err
+	}
+	return c.scanner.markTornFiles(c.root, paths)
+}
+
+// markTornFiles needs the mutex. It marks all of paths that it can. The flag changes a file's ctime, so its mark must be on disk first.
+func (s *Scanner) markTornFiles(root *node, paths []string) (pathErr error) {
+	if len(paths) == 0 {
+		return nil
+	}
+	for _, setsFlag := range []bool{false, true} {
+		for _, path := range paths {
+			if err := s.markTornFile(root.findDescendant(path), path, setsFlag); err != nil {
+				pathErr = err
+			}
+		}
+		if err := s.storeTornState(tornMetadataName, tornMarksName); err != nil {
+			return err
+		}
+	}
+	waitForNewerChangeTime(GetFileClock(), false) // A later `touch -a` must set an atime that no mark has.
+	return pathErr
+}
+
+func (s *Scanner) markTornFile(n *node, path string, setsFlag bool) error {
+	const noAccessTimeFlag = 0x80 // FS_NOATIME_FL
+	descriptor, err := openAt(s.Root, path, fileFlags, s.resolveFlags)
+	if err != nil {
+		return NewPathError("open", path, err)
+	}
+	defer unix.Close(descriptor)
+	var stat unix.Stat_t
+	if unix.Fstat(descriptor, &stat) != nil || !n.hasLocalData() || stat.Ino != n.version.inode {
+		return apierror.New(apierror.Busy, "%q changed before it was marked as incomplete", path)
+	}
+	if !setsFlag {
+		s.torn.changedNanos[stat.Ino] = convertToNanos(stat.Ctim)
+	} else if flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS); err == nil {
+		// On a file system without the flag, a read and a change of the ctime together end the mark.
+		_ = unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noAccessTimeFlag))
+	}
+	err = unix.Fstat(descriptor, &stat)
+	s.torn.metadata[stat.Ino] = newTornMetadata(&stat)
+	return os.NewSyscallError("fstat", err)
+}
