@@ -94,6 +94,9 @@ func TestLostPacksBlockNoProcedure(t *testing.T) {
 
 	summary := createBackup(t, cluster, later)
 	require.Len(t, summary.LostPacks, 1)
+	output, exitCode = cluster.RunCLI(cluster.Executors[0], "backup", "verify", later)
+	require.Equal(t, 1, exitCode, output)
+	require.Contains(t, output, summary.LostPacks[0])
 	restored := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: later, BackupName: summary.Name})
 	for _, damaged := range []*client.Client{executor, restored.Executors[0].Client} {
 		problems, err := damaged.Verify(t.Context(), "")

@@ -49,8 +49,10 @@ func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
 		require.NoError(t, json.Unmarshal([]byte(output), &summary))
 		require.Len(t, summary.DamagedPacks, 1)
 	}
+	require.Equal(t, []string{summary.Name}, listBackups(t, cluster, location))
 	output, exitCode := cluster.RunCLI(cluster.Executors[0], "backup", "verify", location)
-	require.Zero(t, exitCode, output)
+	require.Equal(t, 1, exitCode, output)
+	require.Contains(t, output, summary.DamagedPacks[0])
 
 	restored := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: location, BackupName: summary.Name})
 	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)

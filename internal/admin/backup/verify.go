@@ -62,7 +62,7 @@ func Verify(ctx context.Context, store objectstore.Store) (Report, error) {
 		if err != nil {
 			return Report{}, err
 		}
-		if len(problems) > 0 {
+		if problems = append(problems, v.describeLostPacks(record)...); len(problems) > 0 {
 			if _, err := readRecord(ctx, store, record.GetName()); apierror.HasCode(err, apierror.NotFound) {
 				continue // Another backup pruned it meanwhile.
 			}
@@ -107,6 +107,25 @@ func (v *verifier) verifyBackup(ctx context.Context, record *pb.BackupRecord) (p
 		problems = append(problems, err.Error())
 	}
 	return problems, nil
+}
+
+// describeLostPacks returns a problem for each pack that a restore of record would lack, wholly or in part. It follows verifyBackup.
+// Pruning does not call it, because another backup of the same cluster would lack those packs too.
+func (v *verifier) describeLostPacks(record *pb.BackupRecord) (problems []string) {
+	isLost := map[string]bool{}
+	for _, name := range record.GetLostPacks() {
+		isLost[name] = true
+	}
+	for _, object := range record.GetObjects() {
+		for _, source := range v.pagePacks[object] {
+			// The first release accepted invalid pack records, but no file whose chunk is only in one.
+			if _, err := pack.ParseLayout(source); err == nil && isLost[getPackName(source)] {
+				problems = append(problems, fmt.Sprintf("backup %q: the cluster had lost %s, so files that need its missing chunks are unreadable after a restore",
+					record.GetName(), getPackName(source)))
+			}
+		}
+	}
+	return problems
 }
 
 // checkObjects adds the verdicts that names lack.

@@ -1,0 +1,8 @@
+# `backup verify` passed a backup that restores with unreadable files
+
+- **Found by:** an independent tester (a model), as a lead.
+- **Symptom:** After `declare-lost`, or with a pack that had no intact copy, `backup verify` printed `Problems found: 0` and exited 0. A restore of that backup had unreadable files.
+- **Cause:** It checked only the objects that a backup has, and skipped the packs that its record lists as lost.
+- **Fix:** Each lost or partly salvaged pack is a problem. An invalid pack record of the first release is none, since no file can need it. Pruning is unchanged.
+- **Cost:** A location fails `backup verify` until its last backup with a lost pack is pruned, also if no retained file needs that pack.
+- **Test:** `TestBackupKeepsTheIntactFramesOfADamagedPack` and `TestLostPacksBlockNoProcedure`.
