@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"time"
@@ -47,6 +48,8 @@ func convertFileInfo(info *pb.FileInfo) FileInfo {
 type Listing struct {
 	Generation uint64     `json:"generation"`
 	Entries    []FileInfo `json:"entries"`
+	// WorkspaceID identifies the workspace of Generation among those that had its name.
+	WorkspaceID string `json:"workspace_id"`
 }
 
 // ListFiles returns the entries of the directory at path ("" for the root) in path order, or the one entry of a file or symbolic link.
@@ -55,6 +58,7 @@ func (c *Client) ListFiles(ctx context.Context, workspace, path string, options 
 	request := &pb.ListFilesRequest{Workspace: workspace, Generation: options.Generation, Path: []byte(path), Recursive: options.Recursive}
 	if err := receiveStream(ctx, c, c.service.ListFiles, request, func(page *pb.ListFilesResponse) bool {
 		listing.Generation, listing.Entries = page.GetGeneration(), append(listing.Entries, convertAll(page.GetEntries(), convertFileInfo)...)
+		listing.WorkspaceID = hex.EncodeToString(page.GetWorkspaceId())
 		return true
 	}); err != nil {
 		return Listing{}, err
@@ -77,6 +81,8 @@ type ReadResult struct {
 	// Size is the number of bytes written, and FileSize the size of the whole file.
 	Size     int64 `json:"size"`
 	FileSize int64 `json:"file_size"`
+	// WorkspaceID identifies the workspace of Generation among those that had its name.
+	WorkspaceID string `json:"workspace_id"`
 }
 
 // ReadFile writes a file, or a range of it, to output. It follows no symbolic link. After an error output may have a prefix of the bytes.
@@ -84,7 +90,7 @@ func (c *Client) ReadFile(ctx context.Context, workspace, path string, output io
 	var result ReadResult
 	request := &pb.ReadFileRequest{Workspace: workspace, Generation: options.Generation, Path: []byte(path), Offset: options.Offset, Length: options.Length}
 	err := copyStream(ctx, c, c.service.ReadFile, request, output, func(message *pb.ReadFileResponse) []byte {
-		result = ReadResult{message.GetGeneration(), result.Size + int64(len(message.GetData())), message.GetFileSize()}
+		result = ReadResult{message.GetGeneration(), result.Size + int64(len(message.GetData())), message.GetFileSize(), hex.EncodeToString(message.GetWorkspaceId())}
 		return message.GetData()
 	})
 	return result, err
@@ -104,16 +110,22 @@ type PutOptions struct {
 	Delete bool
 	// Message, Author and RequestID are as in CommitOptions. Only a repeat with the RequestID resolves ErrOutcomeUnknown.
 	Message, Author, RequestID string
+	// WorkspaceID is that of the result that gave BaseGeneration. If it is set and another workspace has the name, the error is ErrNotFound.
+	WorkspaceID string
 }
 
 // Put commits content as the file at path. It creates missing directories, and keeps the mode of an existing file.
 func (c *Client) Put(ctx context.Context, workspace, path string, content io.Reader, options PutOptions) (CommitResult, error) {
+	workspaceID, err := parseWorkspaceID(options.WorkspaceID)
+	if err != nil {
+		return CommitResult{}, err
+	}
 	if options.Delete {
 		content = nil
 	}
 	response, err := upload(ctx, c, c.service.Put, content, &pb.UploadRequest{Request: &pb.UploadRequest_Put{Put: &pb.PutRequest{
 		Workspace: workspace, Path: []byte(path), BaseGeneration: options.BaseGeneration, Delete: options.Delete,
-		Message: options.Message, Author: options.Author, RequestKey: options.RequestID,
+		Message: options.Message, Author: options.Author, RequestKey: options.RequestID, WorkspaceId: workspaceID,
 	}}})
 	return convertCommitResult(response), err
 }

@@ -45,6 +45,18 @@ func (c *Client) ListDeletedWorkspaces(ctx context.Context) ([]DeletedWorkspace,
 	return workspaces, nil
 }
 
+// parseWorkspaceID returns nil for an empty text.
+func parseWorkspaceID(text string) ([]byte, error) {
+	if text == "" {
+		return nil, nil
+	}
+	workspaceID, err := id.Parse[id.Workspace](text)
+	if err != nil {
+		return nil, newError(ErrInvalidArgument, "workspace ID is %q, expected %d hexadecimal digits", text, 2*id.Size)
+	}
+	return workspaceID.Bytes(), nil
+}
+
 // UndeleteOptions configures UndeleteWithOptions.
 type UndeleteOptions struct {
 	// ID is that of a DeletedWorkspace. The default is the workspace of that name that was deleted last.
@@ -60,14 +72,11 @@ func (c *Client) Undelete(ctx context.Context, workspace string) (Workspace, err
 
 // UndeleteWithOptions recovers a deleted workspace, also if its name was reused.
 func (c *Client) UndeleteWithOptions(ctx context.Context, workspace string, options UndeleteOptions) (Workspace, error) {
-	request := &pb.UndeleteRequest{Workspace: workspace, NewName: options.NewName}
-	if options.ID != "" {
-		workspaceID, err := id.Parse[id.Workspace](options.ID)
-		if err != nil {
-			return Workspace{}, newError(ErrInvalidArgument, "workspace ID is %q, expected %d hexadecimal digits", options.ID, 2*id.Size)
-		}
-		request.WorkspaceId = workspaceID.Bytes()
+	workspaceID, err := parseWorkspaceID(options.ID)
+	if err != nil {
+		return Workspace{}, err
 	}
+	request := &pb.UndeleteRequest{Workspace: workspace, NewName: options.NewName, WorkspaceId: workspaceID}
 	if options != (UndeleteOptions{}) {
 		if err := c.requireCurrentExecutor(ctx, "the ID and the new name of an undelete"); err != nil {
 			return Workspace{}, err

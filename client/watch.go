@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"iter"
 	"time"
 
@@ -14,6 +15,8 @@ type WatchOptions struct {
 	After *uint64
 	// Path omits the changes that are not at or below it, and the generations that have no others.
 	Path string
+	// WorkspaceID is that of the result that gave After, as in PutOptions.
+	WorkspaceID string
 }
 
 // WatchEvent is a generation and its difference from the one before it.
@@ -23,16 +26,23 @@ type WatchEvent struct {
 	Message    string    `json:"message"`
 	Time       time.Time `json:"time"`
 	Changes    []Change  `json:"changes"`
+	// WorkspaceID identifies the workspace of Generation among those that had its name.
+	WorkspaceID string `json:"workspace_id"`
 }
 
 // Watch yields each later generation of workspace, once and in order, across failures of storage. It ends only with an error:
 // ErrNotFound if the next generation was collected or the workspace deleted, and ErrUnavailable if ctx ends or the executor stops.
 func (c *Client) Watch(ctx context.Context, workspace string, options WatchOptions) iter.Seq2[WatchEvent, error] {
 	return func(yield func(WatchEvent, error) bool) {
-		request := &pb.WatchRequest{Workspace: workspace, AfterGeneration: options.After, Path: []byte(options.Path)}
+		workspaceID, err := parseWorkspaceID(options.WorkspaceID)
+		if err != nil {
+			yield(WatchEvent{}, err)
+			return
+		}
+		request := &pb.WatchRequest{Workspace: workspace, AfterGeneration: options.After, Path: []byte(options.Path), WorkspaceId: workspaceID}
 		if err := receiveStream(ctx, c, c.service.Watch, request, func(message *pb.GenerationChanges) bool {
-			info := convertGeneration(message.GetInfo())
-			return yield(WatchEvent{info.Generation, info.Author, info.Message, info.Time, convertAll(message.GetChanges(), convertChange)}, nil)
+			info, changes := convertGeneration(message.GetInfo()), convertAll(message.GetChanges(), convertChange)
+			return yield(WatchEvent{info.Generation, info.Author, info.Message, info.Time, changes, hex.EncodeToString(message.GetWorkspaceId())}, nil)
 		}); err != nil {
 			yield(WatchEvent{}, err)
 		}

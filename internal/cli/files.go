@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/apierror"
@@ -104,7 +105,12 @@ It is refused (exit 3) if another commit changed PATH, or its atomic group, afte
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit's message")
 	flags.StringVar(&options.Author, "author", "", "the commit's author (default the caller's user and executor names)")
 	addRequestIDFlag(flags, &options.RequestID)
+	addWorkspaceIDFlag(flags, &options.WorkspaceID)
 	return command
+}
+
+func addWorkspaceIDFlag(flags *pflag.FlagSet, workspaceID *string) {
+	addNameFlag(flags, workspaceID, "workspace-id", "fail unless WS still has the `ID` that cat, ls or watch gave as workspace_id")
 }
 
 // printCommitted prints the result of commit or put.

@@ -42,6 +42,7 @@ if the executor stops; continue with --after.`,
 		return nil
 	})
 	addNameFlag(flags, &options.Path, "path", "print only the changes at or below `PATH`, and the generations that have one")
+	addWorkspaceIDFlag(flags, &options.WorkspaceID)
 	flags.Func("count", "exit after `N` lines (default never)", func(text string) (err error) {
 		if remainingCount, err = strconv.ParseUint(text, 10, 64); err != nil || remainingCount == 0 {
 			return errors.New("expected a number from 1")

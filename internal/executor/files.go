@@ -56,7 +56,7 @@ func (s *service) ListFiles(ctx context.Context, request *pb.ListFilesRequest, s
 		first.Descendants = []*pb.Entry{first.GetEntry()}
 	}
 	for _, page := range pages {
-		response := &pb.ListFilesResponse{Generation: first.GetGeneration().GetGeneration()}
+		response := &pb.ListFilesResponse{Generation: first.GetGeneration().GetGeneration(), WorkspaceId: first.GetWorkspace().GetId()}
 		for _, entry := range page.GetDescendants() {
 			response.Entries = append(response.Entries, describeEntry(entry, first.GetGeneration().GetTimeNs()))
 		}
@@ -150,7 +150,7 @@ func (s *service) openFileRange(ctx context.Context, request *pb.ReadFileRequest
 }
 
 func (s *service) sendFileRange(ctx context.Context, file fileRange, stream *connect.ServerStream[pb.ReadFileResponse]) error {
-	response := &pb.ReadFileResponse{Generation: file.generation, FileSize: file.entry.Size}
+	response := &pb.ReadFileResponse{Generation: file.generation, FileSize: file.entry.Size, WorkspaceId: file.workspaceID.Bytes()}
 	if file.start == file.end {
 		return stream.Send(response)
 	}

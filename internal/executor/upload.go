@@ -131,6 +131,9 @@ func (s *service) putFile(ctx context.Context, request *pb.PutRequest, input io.
 		return nil, err
 	}
 	defer s.session.CloseMount(p.mountID)
+	if err := writeback.CheckWorkspaceID(p.result.GetWorkspace(), request.GetWorkspaceId()); err != nil {
+		return nil, err
+	}
 	if put.Base, err = s.fetcher.ReadTree(ctx, p.request); err != nil {
 		return nil, err
 	}

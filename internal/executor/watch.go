@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -8,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -29,7 +31,7 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 	if err != nil {
 		return err
 	}
-	if err := checkSocketWorkspace(ctx, workspace); err != nil {
+	if err := cmp.Or(checkSocketWorkspace(ctx, workspace), writeback.CheckWorkspaceID(workspace, request.GetWorkspaceId())); err != nil {
 		return err
 	}
 	afterGeneration := workspace.GetGeneration()
@@ -47,6 +49,7 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 		}
 		for _, generation := range generations {
 			if selected := selectChanges(generation, path); selected != nil {
+				selected.WorkspaceId = workspace.GetId()
 				if err := stream.Send(selected); err != nil {
 					return apierror.New(apierror.Unavailable, "send generation %d: %w", afterGeneration+1, err)
 				}
@@ -56,10 +59,10 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 	}
 }
 
-// selectChanges returns generation with its changes at or below path, or nil if path is not the root and has none.
+// selectChanges returns a copy of generation with its changes at or below path, or nil if path is not the root and has none.
 func selectChanges(generation *pb.GenerationChanges, path string) *pb.GenerationChanges {
 	if path == "" {
-		return generation
+		return &pb.GenerationChanges{Info: generation.GetInfo(), Changes: generation.GetChanges()}
 	}
 	selected := &pb.GenerationChanges{Info: generation.GetInfo()}
 	for _, change := range generation.GetChanges() {

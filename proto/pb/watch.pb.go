@@ -27,7 +27,9 @@ type WatchRequest struct {
 	// Unset for the newest generation.
 	AfterGeneration *uint64 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3,oneof" json:"after_generation,omitempty"`
 	// Only the changes at or below this path, and only the generations that have one.
-	Path          []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Path []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	// As in PutRequest.
+	WorkspaceId   []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,11 +85,20 @@ func (x *WatchRequest) GetPath() []byte {
 	return nil
 }
 
+func (x *WatchRequest) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
 // A generation, and its difference from the one before it.
 type GenerationChanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Info          *GenerationInfo        `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
-	Changes       []*PathChange          `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Info    *GenerationInfo        `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Changes []*PathChange          `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Only an executor sets it.
+	WorkspaceId   []byte `protobuf:"bytes,3,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +143,13 @@ func (x *GenerationChanges) GetInfo() *GenerationInfo {
 func (x *GenerationChanges) GetChanges() []*PathChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *GenerationChanges) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
 	}
 	return nil
 }
@@ -255,15 +273,17 @@ var File_watch_proto protoreflect.FileDescriptor
 
 const file_watch_proto_rawDesc = "" +
 	"\n" +
-	"\vwatch.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\x85\x01\n" +
+	"\vwatch.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\xa8\x01\n" +
 	"\fWatchRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12.\n" +
 	"\x10after_generation\x18\x02 \x01(\x04H\x00R\x0fafterGeneration\x88\x01\x01\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\fR\x04pathB\x13\n" +
-	"\x11_after_generation\"s\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12!\n" +
+	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceIdB\x13\n" +
+	"\x11_after_generation\"\x96\x01\n" +
 	"\x11GenerationChanges\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12/\n" +
-	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\"\x81\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x12!\n" +
+	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\"\x81\x01\n" +
 	"\x12PollChangesRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12\x1d\n" +

@@ -100,7 +100,8 @@ func testListEqualsMount(t *testing.T, f *fixture) {
 	f.commit("rm -r d/e/f d0; echo new >d/e/new; mkdir d/g; echo 1 >d/g/1")
 	listing, err := f.reader.ListFiles(t.Context(), f.workspace, ".", client.ListOptions{Recursive: true})
 	require.NoError(t, err)
-	assert.Equal(t, client.Listing{Generation: 2, Entries: listDirectory(t, f.mount(client.MountOptions{}))}, listing)
+	assert.EqualValues(t, 2, listing.Generation)
+	assert.Equal(t, listDirectory(t, f.mount(client.MountOptions{})), listing.Entries)
 
 	assert.Equal(t, []string{"d", "d-c", "d.x", "empty", "odd \t\xff name"}, f.listPaths("", client.ListOptions{}))
 	assert.Equal(t, []string{"d/a", "d/e", "d/g", "d/link"}, f.listPaths("./d/", client.ListOptions{}))
@@ -218,8 +219,9 @@ func testFileCommands(t *testing.T, f *fixture) {
 		snapws put $WS digits --base-generation 2 --delete
 		mkfifo stalled; snapws put $WS digits --base-generation 3 --timeout 300ms <>stalled 2>/dev/null || echo $?`)
 	assert.Regexp(t, `^Committed generation 2 of \S+
-234{"generation":2,"size":4,"file_size":10}
-6789{"generation":2,"entries":\[{"path":"d/a","type":"file","size":2,"mode":488,"modified_time":"2001-02-0.T..:..:06.789Z","target":""}\]}
+234{"generation":2,"size":4,"file_size":10,"workspace_id":"[0-9a-f]{32}"}
+6789{"generation":2,"entries":\[{"path":"d/a","type":"file","size":2,"mode":488,"modified_time":"2001-02-0.T..:..:06.789Z","target":""}\],`+
+		`"workspace_id":"[0-9a-f]{32}"}
 1\n3\n2\nCommitted generation 3 of \S+\n75\n$`, output)
 }
 

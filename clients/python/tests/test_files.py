@@ -5,6 +5,7 @@ import random
 import pytest
 
 import snapws
+from snapws import _files, _watch
 
 
 def test_files_without_a_mount(client: snapws.Client, workspace: str) -> None:
@@ -52,3 +53,29 @@ def test_failed_put_rewinds_its_file(client: snapws.Client, workspace: str) -> N
     with pytest.raises(snapws.ConflictError):
         client.put(workspace, "file", file, base_generation=1)
     assert file.read() == b"content"
+
+
+def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socket: str, workspace: str) -> None:
+    workspace_id = client.list_files(workspace).workspace_id
+    assert client.put(workspace, "file", b"first", base_generation=1, workspace_id=workspace_id).changed
+    assert client.read_file(workspace, "file", io.BytesIO()).workspace_id == workspace_id
+    assert next(client.watch(workspace, after=1, workspace_id=workspace_id)).workspace_id == workspace_id
+    client.delete(workspace)
+    client.create(workspace)
+
+    async def get_first_event() -> snapws.WatchEvent:
+        return await anext(snapws.AsyncClient(socket).watch(workspace, after=0, workspace_id=workspace_id))
+
+    with pytest.raises(snapws.NotFoundError):
+        client.put(workspace, "file", b"edited", base_generation=1, workspace_id=workspace_id)
+    with pytest.raises(snapws.NotFoundError):
+        next(client.watch(workspace, after=0, workspace_id=workspace_id))
+    with pytest.raises(snapws.NotFoundError):
+        asyncio.run(get_first_event())
+
+
+def test_requests_without_a_workspace_id_omit_its_field() -> None:
+    """The previous release's executor refuses a request with an unknown field, even an empty one."""
+    put_call = next(_files.put("notes", "file", b"", base_generation=1))
+    assert "workspaceId" not in put_call.message["put"]
+    assert "workspaceId" not in _watch.build_call("notes", None, "", "").message

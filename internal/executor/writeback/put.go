@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -31,6 +32,17 @@ func describePut(request *pb.PutRequest) string {
 		return "put --delete"
 	}
 	return "put"
+}
+
+// CheckWorkspaceID fails unless expectedID is empty or the ID of workspace. Workspaces that had one name share their generation numbers.
+func CheckWorkspaceID(workspace *pb.WorkspaceInfo, expectedID []byte) error {
+	if len(expectedID) == 0 || bytes.Equal(workspace.GetId(), expectedID) {
+		return nil
+	} else if len(expectedID) != id.Size {
+		return apierror.New(apierror.InvalidArgument, "workspace_id has %d bytes, expected %d", len(expectedID), id.Size)
+	}
+	return apierror.New(apierror.NotFound, "workspace %q has ID %x, expected %x: the name belongs to another workspace than the one that was read",
+		workspace.GetName(), workspace.GetId(), expectedID)
 }
 
 // Put commits as a mount of the pinned generation would after the same change, so every rule of a commit applies, except merge rules.
@@ -145,6 +157,9 @@ func explainPutError(request *pb.PutRequest, err error) error {
 // The first request with its key may have succeeded before the base was collected.
 func (w *Writer) ResolveMissingBase(ctx context.Context, request *pb.PutRequest, notFoundErr error) (*pb.CommitResponse, error) {
 	workspace, err := Read(ctx, w, pbconnect.StorageServiceClient.GetWorkspace, &pb.GetWorkspaceRequest{Workspace: request.GetWorkspace()})
+	if err == nil {
+		err = CheckWorkspaceID(workspace, request.GetWorkspaceId())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@
 import base64
 import contextlib
 import io
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import BinaryIO, Literal
 
@@ -29,6 +29,7 @@ class FileInfo:
 class Listing:
     generation: int
     entries: list[FileInfo]
+    workspace_id: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,7 @@ class ReadResult:
     size: int
     """The number of bytes written."""
     file_size: int
+    workspace_id: str = field(default="", compare=False)
 
 
 def _decode_file(message: Message) -> FileInfo:
@@ -64,7 +66,7 @@ def list_files(
     request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
     yield Call("ListFiles", request | {"recursive": recursive}, receive=pages.append)
     entries = [_decode_file(item) for page in pages for item in page.get("entries", [])]
-    return Listing(operations._get_generation(pages[0]), entries)
+    return Listing(operations._get_generation(pages[0]), entries, operations._get_workspace_id(pages[0]))
 
 
 def read_file(
@@ -76,7 +78,8 @@ def read_file(
     def receive(message: Message) -> None:
         nonlocal result
         size = result.size + _copy_data(message, output)
-        result = ReadResult(operations._get_generation(message), size, int(message.get("fileSize", 0)))
+        file_size = int(message.get("fileSize", 0))
+        result = ReadResult(operations._get_generation(message), size, file_size, operations._get_workspace_id(message))
 
     request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
     yield Call("ReadFile", request | {"offset": offset, "length": length}, receive=receive)
@@ -115,10 +118,12 @@ def put(
     message: str = "",
     author: str = "",
     request_id: str = "",
+    workspace_id: str = "",
 ) -> Operation[CommitResult]:
     """Commit content as the file at path, or delete the file, unless a generation after base_generation changed it.
 
     Missing directories are created. Only a repeat with the same request_id resolves OutcomeUnknownError.
+    With the workspace_id of the result that gave base_generation, another workspace of that name raises NotFoundError.
     """
     if delete != (content is None) or isinstance(content, str | io.TextIOBase):
         raise InvalidArgumentError("expected either delete=True, or content as bytes or a binary file")
@@ -130,7 +135,7 @@ def put(
         "message": message,
         "author": author,
         "requestKey": request_id,
-    }
+    } | operations._encode_workspace_id(workspace_id)
     upload = io.BytesIO(content or b"") if content is None or isinstance(content, bytes | bytearray) else content
     return operations._decode_commit((yield from _send_upload("Put", {"put": request}, upload)))
 

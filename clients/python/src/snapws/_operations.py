@@ -100,6 +100,18 @@ def _get_path(message: Message, key: str = "path") -> str:
     return os.fsdecode(base64.b64decode(message.get(key, "")))
 
 
+def _encode_workspace_id(workspace_id: str) -> Message:
+    """Return the request's field, or no field for an empty ID, since the previous executor refuses unknown fields."""
+    try:
+        return {"workspaceId": base64.b64encode(bytes.fromhex(workspace_id)).decode()} if workspace_id else {}
+    except ValueError as error:
+        raise InvalidArgumentError(f"workspace_id is {workspace_id!r}, expected hexadecimal digits") from error
+
+
+def _get_workspace_id(message: Message) -> str:
+    return base64.b64decode(message.get("workspaceId", "")).hex()
+
+
 def _get_generation(message: Message) -> int:
     return int(message.get("generation", 0))
 
@@ -615,13 +627,10 @@ def delete(workspace: str) -> Operation[None]:
 
 def undelete(workspace: str, *, workspace_id: str = "", new_name: str = "") -> Operation[None]:
     """Recover the deleted workspace that has workspace_id, by default the one of this name that was deleted last."""
-    try:
-        encoded_id = base64.b64encode(bytes.fromhex(workspace_id)).decode()
-    except ValueError as error:
-        raise InvalidArgumentError(f"workspace_id is {workspace_id!r}, expected hexadecimal digits") from error
+    request = {"workspace": workspace, "newName": new_name} | _encode_workspace_id(workspace_id)
     if workspace_id or new_name:
         yield from _require_current_executor("the ID and the new name of an undelete")
-    yield Call("Undelete", {"workspace": workspace, "workspaceId": encoded_id, "newName": new_name}, is_mutation=True)
+    yield Call("Undelete", request, is_mutation=True)
 
 
 def get_rules(workspace: str) -> Operation[results.PathRules]:

@@ -1,6 +1,6 @@
 """The watch operation, which both clients expose as an iterator."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 
 from . import _operations as operations
@@ -17,13 +17,15 @@ class WatchEvent:
     message: str
     time: datetime
     changes: list[Change]
+    workspace_id: str = field(default="", compare=False)
 
 
-def build_call(workspace: str, after: int | None, path: StrPath) -> Call:
+def build_call(workspace: str, after: int | None, path: StrPath, workspace_id: str) -> Call:
     request = {"workspace": workspace, "afterGeneration": after, "path": operations._encode_path(path)}
-    return Call("Watch", request)
+    return Call("Watch", request | operations._encode_workspace_id(workspace_id))
 
 
 def decode_event(message: Message) -> WatchEvent:
     info = operations._decode_generation(message["info"])
-    return WatchEvent(info.generation, info.author, info.message, info.time, operations._get_changes(message))
+    changes, workspace_id = operations._get_changes(message), operations._get_workspace_id(message)
+    return WatchEvent(info.generation, info.author, info.message, info.time, changes, workspace_id)
