@@ -5,4 +5,4 @@
 - **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
 - **Cause:** Earlier releases record a clean reboot and a power loss alike. It came with [the stricter check](torn-uncommitted-edit-is-committed.md).
 - **Suggested fix:** None: accepting those files would also commit torn ones.
-- **Test:** None yet.
+- **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
