@@ -27,13 +27,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
-### 4. [The deletion of a file that a replayed step created is not saved](bugs/deletion-of-a-replayed-file-is-dropped.md)
-
-- **Trigger:** A rerun from the first run's generation replays the step that created a file, and then deletes it. The commit exits 0, and the head keeps the file.
-- **Cause:** The mount's base lacks the file, so the mount has no change there (P1).
-- **Suggested fix:** Keep the path covered while the head has it, and refuse the commit.
-- **Test:** None yet.
-
 ### 5. [An edited, hard-linked and moved file is lost](bugs/hard-linked-move-is-lost.md)
 
 - **Trigger:** On the overlay backend, a run edits a saved file, links and moves it to two excluded or regenerable names, and creates its old path again. The commit exits 0 without either name.
@@ -67,10 +60,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 9. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
-- **Trigger:** After a power loss, a torn file is renamed or has its mode changed before the commit. Or it was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
-- **Cause:** Any new ctime counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
-- **Why no fix:** An earlier version has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the ctime.
-- **Test:** `TestModeChangeAcceptsATornFile` in `test/fault`, as an expected failure.
+- **Trigger:** After a power loss, the run appends to a torn file before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
+- **Cause:** Any write counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
+- **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the append.
+- **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
 
 ### 10. [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
@@ -149,13 +142,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 21. [A checkpoint from after a power loss cannot be resumed on an overlay](bugs/torn-base-content-blocks-a-resume.md)
-
-- **Trigger:** A run committed a file and then changed it back to the content of its base, and the file looks torn after a power loss. `mount --checkpoint` of a later checkpoint exits 75.
-- **Cause:** `MarkTornFiles` marks by inode, and the resumed overlay has no file of its own at that path (CP3, CP9).
-- **Suggested fix:** Mark such a file by its path.
-- **Test:** None yet.
-
 ### 22. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
 
 - **Trigger:** The machine loses power within about 3 s of a mount on the copy backend. The files stay.
@@ -217,7 +203,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
 - **Cause:** Earlier releases record a clean reboot and a power loss alike. It came with [the stricter check](bugs/torn-uncommitted-edit-is-committed.md).
 - **Suggested fix:** None: accepting those files would also commit torn ones.
-- **Test:** None yet.
+- **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
 
 ### 31. [A mount point stays inaccessible after the executor's disk is lost](bugs/mount-point-stays-closed.md)
 
@@ -239,6 +225,8 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 
 - A caller that cannot write the mount's root, or uses the Connect API directly, leaves no record of a call without a reply. So its [plain commit](bugs/plain-commit-after-an-unstored-request.md) can lack the first one's conditions,
   its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
+- A rerun's [reversal of a replayed change](bugs/deletion-of-a-replayed-file-is-dropped.md) is not listed by `status`, does not make `unmount` refuse, and is not in a checkpoint.
+- On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md).
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
@@ -274,7 +262,7 @@ Storage and operations:
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
-- An idle executor once did not learn of three replacements within 8 s. An executor's erased index may be reused after an override. `backup verify` passes a backup that has lost packs.
+- An idle executor once did not learn of three replacements within 8 s. An executor's erased index may be reused after an override.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.

@@ -26,6 +26,7 @@ writes back, and then `b`, which the power loss undoes. Both can leave the same 
 - On a shared file system, a writeback error that another program's `syncfs` has seen while the executor was dead. The kernel keeps no record of it.
 
 **Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation`, `TestLiveRebaseRefusesATornFile` and `TestMetadataChangeDoesNotConfirmATornFile` in `test/fault`.
+`TestTornFileIsCommittedAfterAnExtension` shows two open cases, as expected failures.
 
 The stricter check had weakened two older tests. An empty file refused the whole commit of `TestEditThatAPowerLossToreIsNotCommitted`, whatever became of the edits, so it now also commits each edit alone.
 `TestSizeLimitHoldsThroughRebaseRestartAndPowerLoss` confirmed its files unseen. It now requires the refusal first, and compares the whole saved tree with the mount.
