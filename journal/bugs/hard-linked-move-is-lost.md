@@ -1,8 +1,11 @@
-# An edited, hard-linked and moved file is lost
+# An edited, hard-linked and moved file was lost
 
-- **Status:** open.
-- **Found by:** an independent tester (a model).
-- **Trigger:** On the overlay backend, a run edits a saved file, links and moves it to two excluded or regenerable names, and creates its old path again. The commit exits 0 without either name.
-- **Cause:** `FindFileOrigin` recognizes a copied-up file only if it has one link (X38).
-- **Suggested fix:** Recognize each name of that inode.
-- **Test:** None yet.
+**Found by** an independent tester (a model). On the overlay backend, after `echo x >> r; ln r old/a; mv r old/b; echo new > r` with `old/` excluded or regenerable, the commit exited 0 without either name.
+
+**Cause.** `FindFileOrigin` recognized a copied-up file only if it had one link, so that `ln r build/copy` would not count as a move.
+
+**Fix.** Every path of a copied-up inode is a possible target. `removeHardLinks` then drops those of an inode that is still at its saved path, and the covered ones of an inode that is saved elsewhere.
+
+**Cost.** A commit that finds such a target walks the scanned upper directory once more, in memory. Not measured.
+
+**Tests.** The `linked` cases of `TestMovedFileStaysSaved` in `test/writeback`. `TestConcurrentBuildsThatMoveFilesDoNotConflict` has the links that must not count as moves.

@@ -57,17 +57,21 @@ func (s *Scanner) getIdentity(root int, path string) (Identity, error) {
 
 // ListScannedDirectories returns the directories that may have another ID than the base's: all of a copy, and those of an overlay's upper directory.
 func (c *Capture) ListScannedDirectories() (paths []string) {
-	var addChildren func(parent *node, prefix string)
-	addChildren = func(parent *node, prefix string) {
-		for index := range parent.children {
-			if child := &parent.children[index]; child.kind == manifest.Directory {
-				paths = append(paths, prefix+child.name)
-				addChildren(child, prefix+child.name+"/")
-			}
+	c.root.visitDescendants("", manifest.Directory, func(path string, _ *node) { paths = append(paths, path) })
+	return paths
+}
+
+// visitDescendants calls visit for each node of kind below n, parents first. prefix precedes each path.
+func (n *node) visitDescendants(prefix string, kind manifest.Kind, visit func(path string, descendant *node)) {
+	for index := range n.children {
+		child := &n.children[index]
+		if child.kind == kind {
+			visit(prefix+child.name, child)
+		}
+		if child.kind == manifest.Directory {
+			child.visitDescendants(prefix+child.name+"/", kind, visit)
 		}
 	}
-	addChildren(c.root, "")
-	return paths
 }
 
 // findView remembers its results, because a commit asks for every ancestor of a changed path.

@@ -20,6 +20,8 @@ type FileOrigin struct {
 	// BaseModifiedNanos is the modification time that such a file has in the base, unless the run has set its access time.
 	// A base file's two times are equal, a copy-up keeps them, and a mount never updates the access time.
 	BaseModifiedNanos int64
+	// HasHardLinks marks a copied-up file whose inode has more than one path.
+	HasHardLinks bool
 }
 
 // Matches reports whether the file is the one that has fileID.
@@ -65,9 +67,18 @@ func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
 		if length, _ := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.redirect", redirect[:]); length > 0 || n.isMetacopy {
 			result.BaseID = c.findBaseFileID(path, string(redirect[:max(length, 0)]))
 		}
-		result.IsCopiedUp, result.BaseModifiedNanos = result.BaseID == 0 && stat.Nlink == 1, convertToNanos(stat.Atim)
+		result.IsCopiedUp, result.BaseModifiedNanos, result.HasHardLinks = result.BaseID == 0, convertToNanos(stat.Atim), stat.Nlink > 1
 	})
 	return result
+}
+
+// GroupPathsByInode returns the paths of each regular file that the capture scanned: all of a copy, and those of an overlay's upper directory.
+func (c *Capture) GroupPathsByInode() map[uint64][]string {
+	pathsByInode := map[uint64][]string{}
+	c.root.visitDescendants("", manifest.File, func(path string, file *node) {
+		pathsByInode[file.version.inode] = append(pathsByInode[file.version.inode], path)
+	})
+	return pathsByInode
 }
 
 // findBaseFileID returns the ID of the base's file that an overlay finds for path by redirect, which may be empty. It returns 0 if there is none.

@@ -88,7 +88,7 @@ func (s *moveSearch) isInPlace(source manifest.Entry) bool {
 		return false
 	}
 	origin := s.capture.FindFileOrigin(source.Path)
-	return origin.IsCopiedUp || origin.Matches(s.getSavedDirectoryID(source.Path))
+	return origin.IsCopiedUp && !origin.HasHardLinks || origin.Matches(s.getSavedDirectoryID(source.Path))
 }
 
 // isCovered reports whether a rule could keep c from being saved.
@@ -164,7 +164,7 @@ func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []copiedUpF
 		}
 		switch {
 		case !isKnown && origin.IsCopiedUp:
-			copiedUp = append(copiedUp, copiedUpFile{c, origin.BaseModifiedNanos})
+			copiedUp = append(copiedUp, copiedUpFile{c, origin.BaseModifiedNanos, origin.HasHardLinks})
 		case !isKnown || source.Path == c.after.Path:
 		case s.capture.Tree.Get(source.Path).Kind != manifest.File || s.capture.FindFileOrigin(source.Path).ID != origin.ID: // Otherwise it is a hard link.
 			candidates = append(candidates, candidateMove{source, c})
@@ -178,6 +178,7 @@ func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []copiedUpF
 type copiedUpFile struct {
 	change
 	baseModifiedNanos int64
+	hasHardLinks      bool
 }
 
 // matchCopiedUp gives each such file at a new path a source, because it was moved for certain. Of those that its time allows, it takes one that keeps it saved.
@@ -217,6 +218,28 @@ func (s *moveSearch) matchCopiedUp(files []copiedUpFile) {
 		}
 		if source != "" {
 			s.moves[target], s.isGuessed[target] = source, true
+		}
+	}
+	if slices.ContainsFunc(files, func(file copiedUpFile) bool { return file.hasHardLinks && s.isGuessed[file.after.Path] }) {
+		s.removeHardLinks()
+	}
+}
+
+// removeHardLinks removes the targets of matchCopiedUp that are only links: all of an inode that is still at its saved path,
+// and the covered ones of an inode that is saved at an uncovered path.
+func (s *moveSearch) removeHardLinks() {
+	isCovered := func(path string) bool {
+		c, _ := s.changes.find(path)
+		return s.isCovered(c)
+	}
+	for _, paths := range s.capture.GroupPathsByInode() {
+		isAtSavedPath := slices.ContainsFunc(paths, func(path string) bool { return !s.isGuessed[path] && s.savedTree.Get(path).Kind == manifest.File })
+		hasUncoveredTarget := slices.ContainsFunc(paths, func(path string) bool { return s.isGuessed[path] && !isCovered(path) })
+		for _, path := range paths {
+			if s.isGuessed[path] && (isAtSavedPath || hasUncoveredTarget && isCovered(path)) {
+				delete(s.moves, path)
+				delete(s.isGuessed, path)
+			}
 		}
 	}
 }
