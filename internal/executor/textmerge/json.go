@@ -2,6 +2,7 @@ package textmerge
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -92,7 +93,7 @@ func mergeJSONObjects(keyPath []string, baseText, ourText, theirText string) (st
 	return "{" + strings.Join(members, ",") + layout.closingWhitespace + "}", nil
 }
 
-// mergeKeyOrder returns the keys of both sides, in the order of the side that reordered them, or else of theirs.
+// mergeKeyOrder returns the keys of both sides, with the reorderings of both.
 // A key that only the other side has goes before the key that follows it there.
 func mergeKeyOrder(base, ours, theirs *jsonObject) []string {
 	primary, secondary := theirs, ours
@@ -108,7 +109,7 @@ func mergeKeyOrder(base, ours, theirs *jsonObject) []string {
 			pending = append(pending, key)
 		}
 	}
-	for _, key := range primary.keys {
+	for _, key := range primary.applyReordering(base, secondary) {
 		keys = append(append(keys, precedingKeys[key]...), key)
 	}
 	// Both sides deleting a key is a change of one value, so those keys are merged too.
@@ -118,6 +119,36 @@ func mergeKeyOrder(base, ours, theirs *jsonObject) []string {
 		}
 	}
 	return append(keys, pending...)
+}
+
+// applyReordering returns the object's keys, in which each pair that other has reversed since base is reversed too.
+// If those pairs form a cycle with the object's own, no order has them all. That is no conflict, since a hash table is written in any order.
+func (o *jsonObject) applyReordering(base, other *jsonObject) []string {
+	if other.hasOrderOf(base) {
+		return o.keys
+	}
+	var sharedKeys []string
+	var indexes []int
+	for index, key := range o.keys {
+		if base.members[key].value != "" && other.members[key].value != "" {
+			sharedKeys, indexes = append(sharedKeys, key), append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(sharedKeys, func(first, second string) int {
+		if order := other.compareKeys(first, second); order != base.compareKeys(first, second) {
+			return order
+		}
+		return o.compareKeys(first, second)
+	})
+	keys := slices.Clone(o.keys)
+	for rank, key := range sharedKeys {
+		keys[indexes[rank]] = key
+	}
+	return keys
+}
+
+func (o *jsonObject) compareKeys(first, second string) int {
+	return cmp.Compare(o.members[first].index, o.members[second].index)
 }
 
 // isSameJSONValue ignores whitespace, key order and escapes, but not the spelling of numbers.
@@ -150,7 +181,11 @@ type jsonObject struct {
 }
 
 // jsonMember is the source text of a member: whitespace, then label (the key and its colon), then value.
-type jsonMember struct{ whitespace, label, value string }
+type jsonMember struct {
+	whitespace, label, value string
+	// index is that of the key in jsonObject.keys.
+	index int
+}
 
 // parseJSONObject splits text, which is a valid object or "".
 func parseJSONObject(text string) (*jsonObject, error) {
@@ -173,7 +208,7 @@ func parseJSONObject(text string) (*jsonObject, error) {
 		end := int(decoder.InputOffset())
 		head := text[start : end-len(value)]
 		labelStart := strings.IndexByte(head, '"')
-		object.members[key] = jsonMember{strings.Replace(head[:labelStart], ",", "", 1), head[labelStart:], text[end-len(value) : end]}
+		object.members[key] = jsonMember{strings.Replace(head[:labelStart], ",", "", 1), head[labelStart:], text[end-len(value) : end], len(object.keys)}
 		object.keys, start = append(object.keys, key), end
 	}
 	object.closingWhitespace = text[start : len(text)-len("}")]
