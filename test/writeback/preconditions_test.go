@@ -28,3 +28,16 @@ func TestPreconditionCoversNewLinksAndDatabaseLogs(t *testing.T) {
 		}
 	}
 }
+
+func TestGlobPreconditionCoversItsLiteralPath(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	for _, path := range []string{"app/[id].tsx", "app/[id]/page.tsx", "app/{i,d}.tsx"} {
+		w, options := newWorkspace(t, cluster, "mkdir -p app/i; touch app/i.tsx app/i/page.tsx"), client.CommitOptions{RequireUnchanged: []string{path}}
+		r := w.mount(0, "echo 1 >result")
+		w.change("touch app/other.tsx")
+		r.commit(options)
+		w.change("install -D /dev/null '" + path + "'")
+		r.execute("echo 2 >result").failCommit(options, client.ErrConflict)
+	}
+}

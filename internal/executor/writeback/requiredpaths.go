@@ -70,6 +70,10 @@ func (r *pathResolver) resolvePath(directory string, names []string, patternCoun
 			if matchCount == 0 && err == nil {
 				return problemNoMatch, nil
 			}
+			// Another commit may create the literal name, which a glob with these metacharacters does not match.
+			if strings.ContainsAny(name, `[{\`) && manifest.ValidatePath(entry.Path) == nil {
+				r.isCovered[entry.Path] = true
+			}
 			return "", err
 		}
 		names = names[1:]
