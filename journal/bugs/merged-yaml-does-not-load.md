@@ -8,7 +8,11 @@
 
 **Cost.** Such merges conflict.
 
-**Not covered.** The check compares numbers, so a new duplicate passes if one side removed another. It is still off for valid files that Go's parsers refuse:
-YAML with the escape `\/`, and TOML with an integer above 2^63. No fix was tried.
+**Second fix.** The check compared total counts, so a new duplicate passed if one side removed another. It now counts by key, and subtracts the duplicates that a side removed from the base.
+Keys are compared by name and not by path, since a renamed parent or a shifted array index would make an old duplicate look new.
+The check was also off for files that only Go's parsers refuse. It now substitutes YAML's escapes of a slash or a surrogate, and TOML's numbers beyond 64 bits, in the text that it parses.
+That costs a parse of the base if the result has duplicates, and a regular expression's pass over TOML (not measured).
 
-**Tests.** `TestMergeKeepsTheFormat` in `internal/executor/textmerge`. `TestMergeDuplicatesAKeyWhileAnotherDuplicateIsRemoved` in `test/knownbugs` shows the first open case, as an expected failure.
+**Not covered.** The check is off for a side that the parser refuses for any other reason, such as a template.
+
+**Tests.** `TestMergeKeepsTheFormat` in `internal/executor/textmerge`, and `TestMergeRefusesANewDuplicateBesideARemovedOne` in `test/writeback`.

@@ -19,8 +19,19 @@ import (
 // maxParsedBytes bounds the YAML and TOML files that are merged, because their parsers build the whole tree in memory.
 const maxParsedBytes = 4 << 20
 
-// A parser returns the number of defects that its format's readers tolerate, or a syntax error.
-type parser func(content []byte) (defectCount int, err error)
+// defectCounts counts the defects that a format's readers tolerate, by the duplicated key or anchor.
+type defectCounts map[string]int
+
+// A parser adds the defects of content to defects, or returns a syntax error.
+type parser func(content []byte, defects defectCounts) error
+
+func (parse parser) countDefects(content []byte) (defectCounts, error) {
+	defects := defectCounts{}
+	if err := parse(trimByteOrderMark(content), defects); err != nil {
+		return nil, err
+	}
+	return defects, nil
+}
 
 // checkFormat fails if merged breaks a rule of its format that both sides obey.
 // JSON Lines needs no check, since each line of merged is a whole line of one side.
@@ -43,24 +54,31 @@ func checkFormat(filePath string, base, ours, theirs, merged []byte) error {
 			return errors.New("one side moved a column of the table, and the other side's rows have the old order")
 		}
 		name, defect, parse = "CSV", "rows with different numbers of fields", newTableParser(extension == ".tsv")
+		base = nil // A table has at most one defect, so its counts are not additive.
 	default:
 		return nil
 	}
 	if isBounded && max(len(ours), len(theirs)) > maxParsedBytes {
 		return fmt.Errorf("only %s files of up to %d bytes are merged", name, maxParsedBytes)
 	}
-	defectCount, err := parse(trimByteOrderMark(merged))
-	if err == nil && defectCount == 0 {
+	defects, err := parse.countDefects(merged)
+	if err == nil && len(defects) == 0 {
 		return nil
 	}
-	ourDefectCount, ourErr := parse(trimByteOrderMark(ours))
-	theirDefectCount, theirErr := parse(trimByteOrderMark(theirs))
+	ourDefects, ourErr := parse.countDefects(ours)
+	theirDefects, theirErr := parse.countDefects(theirs)
 	switch isSideMalformed := ourErr != nil || theirErr != nil; {
 	case isSideMalformed:
+		return nil
 	case err != nil:
 		return fmt.Errorf("the merged file would not be valid %s: %w", name, err)
-	case defectCount > max(ourDefectCount, theirDefectCount):
-		return fmt.Errorf("the merged file would have %s", defect)
+	}
+	baseDefects, _ := parse.countDefects(base) // A malformed base has no known defects.
+	for key, count := range defects {
+		// A duplicate that one side removed does not allow for a new one.
+		if count > min(max(ourDefects[key], theirDefects[key]), ourDefects[key]+theirDefects[key]-baseDefects[key]) {
+			return fmt.Errorf("the merged file would have %s", defect)
+		}
 	}
 	return nil
 }
@@ -89,76 +107,104 @@ func hasMovedColumn(before, after string) bool {
 }
 
 // parseJSON counts duplicated keys.
-func parseJSON(content []byte) (int, error) {
+func parseJSON(content []byte, defects defectCounts) error {
 	// This also bounds the depth of the recursion.
 	if err := json.Unmarshal(content, new(json.RawMessage)); err != nil {
-		return 0, err
+		return err
 	}
-	return countDuplicatedJSONKeys(newJSONDecoder(content)), nil
+	countDuplicatedJSONKeys(newJSONDecoder(content), defects)
+	return nil
 }
 
 // countDuplicatedJSONKeys consumes one value, which must be valid.
-func countDuplicatedJSONKeys(decoder *json.Decoder) (count int) {
+func countDuplicatedJSONKeys(decoder *json.Decoder, defects defectCounts) {
 	token, _ := decoder.Token()
 	if _, isContainer := token.(json.Delim); !isContainer {
-		return 0
+		return
 	}
 	keys := map[json.Token]bool{}
 	for decoder.More() {
 		if token == json.Delim('{') {
 			key, _ := decoder.Token()
 			if keys[key] {
-				count++
+				defects[fmt.Sprint(key)]++
 			}
 			keys[key] = true
 		}
-		count += countDuplicatedJSONKeys(decoder)
+		countDuplicatedJSONKeys(decoder, defects)
 	}
 	_, _ = decoder.Token()
-	return count
 }
 
 // yamlVersionDirective matches what the parser refuses for any version but 1.1, although it reads the syntax of 1.2.
 var yamlVersionDirective = regexp.MustCompile(`(?m)^%YAML[ \t]+1\.\d+`)
 
+// yamlEscape matches an escaped backslash, and the escapes of JSON that the parser refuses: a slash and a surrogate.
+var yamlEscape = regexp.MustCompile(`\\(\\|/|u[dD][89a-fA-F])`)
+
 // parseYAML counts the duplicated keys and anchors of all documents. PyYAML refuses the latter, and others bind a later alias to the wrong node.
-func parseYAML(content []byte) (count int, err error) {
+func parseYAML(content []byte, defects defectCounts) error {
 	content = yamlVersionDirective.ReplaceAllLiteral(content, []byte("%YAML 1.1"))
+	// Outside double quotes a backslash is literal, so escapes are replaced only after a failure.
+	if err := parseYAMLDocuments(content, defects); err == nil || !yamlEscape.Match(content) {
+		return err
+	}
+	clear(defects)
+	return parseYAMLDocuments(yamlEscape.ReplaceAllFunc(content, func(escape []byte) []byte {
+		if escape[1] == '\\' {
+			return escape
+		}
+		return escape[1:]
+	}), defects)
+}
+
+func parseYAMLDocuments(content []byte, defects defectCounts) error {
 	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-			return count, nil
+			return nil
 		} else if err != nil {
-			return 0, err
+			return err
 		}
-		count += countDuplicatedYAMLNames(&document, map[string]bool{})
+		countDuplicatedYAMLNames(&document, map[string]bool{}, defects)
 	}
 }
 
-func countDuplicatedYAMLNames(node *yaml.Node, isAnchor map[string]bool) (count int) {
+func countDuplicatedYAMLNames(node *yaml.Node, isAnchor map[string]bool, defects defectCounts) {
 	if isAnchor[node.Anchor] {
-		count++
+		defects["&"+node.Anchor]++
 	}
 	isAnchor[node.Anchor] = node.Anchor != ""
 	keys := map[string]bool{}
 	for index, child := range node.Content {
 		if node.Kind == yaml.MappingNode && index%2 == 0 && child.Kind == yaml.ScalarNode {
 			if keys[child.Value] {
-				count++
+				defects[child.Value]++
 			}
 			keys[child.Value] = true
 		}
-		count += countDuplicatedYAMLNames(child, isAnchor)
+		countDuplicatedYAMLNames(child, isAnchor, defects)
 	}
-	return count
 }
 
+// tomlLargeNumber matches the numbers that may exceed 64 bits, which the parser refuses and Python's accepts.
+var tomlLargeNumber = regexp.MustCompile(`\b(0x[\da-fA-F_]{16,}|0o[0-7_]{22,}|0b[01_]{64,}|[1-9][\d_]{18,}|\d[\d_]*[eE]\+?\d{3,})\b`)
+
 // parseTOML counts nothing, since a duplicated key is a syntax error.
-func parseTOML(content []byte) (int, error) { return 0, toml.Unmarshal(content, new(map[string]any)) }
+func parseTOML(content []byte, _ defectCounts) error {
+	// A match may be part of a key, so only equal matches get equal substitutes.
+	substitutes := map[string][]byte{}
+	return toml.Unmarshal(tomlLargeNumber.ReplaceAllFunc(content, func(number []byte) []byte {
+		if substitutes[string(number)] == nil {
+			substitutes[string(number)] = fmt.Appendf(nil, "1%018d", len(substitutes))
+		}
+		return substitutes[string(number)]
+	}), new(map[string]any))
+}
 
 // newTableParser returns a parser that counts one defect if the rows differ in their number of fields.
 func newTableParser(isTabSeparated bool) parser {
-	return func(content []byte) (defectCount int, err error) {
+	return func(content []byte, defects defectCounts) error {
 		reader := csv.NewReader(bytes.NewReader(content))
 		if reader.ReuseRecord = true; isTabSeparated {
 			reader.Comma = '\t'
@@ -166,11 +212,11 @@ func newTableParser(isTabSeparated bool) parser {
 		for {
 			switch _, err := reader.Read(); {
 			case errors.Is(err, io.EOF):
-				return defectCount, nil
+				return nil
 			case errors.Is(err, csv.ErrFieldCount):
-				defectCount = 1
+				defects[""] = 1
 			case err != nil:
-				return 0, err
+				return err
 			}
 		}
 	}

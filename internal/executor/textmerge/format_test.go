@@ -8,6 +8,7 @@ import (
 )
 
 func TestMergeKeepsTheFormat(t *testing.T) {
+	const largeNumbers = "a=[18446744073709551615, -9_223_372_036_854_775_809, 0xFFFFFFFFFFFFFFFF, 0.12345678901234567890, 1.5e400, 1e100]\n"
 	for _, test := range []struct{ path, base, ours, theirs, expectedError string }{
 		{"key.json", "{\n\"a\":1,\n\"b\":1\n}", "{\n\"k\":1,\n\"a\":1,\n\"b\":1\n}", "{\n\"a\":1,\n\"\\u006b\":2,\n\"b\":1\n}", "duplicated key"},
 		{"comma.JSON", "\ufeff[\n]\n", "\ufeff[\n1\n]\n", "\ufeff[\n2\n]\n", "not be valid JSON"},
@@ -17,6 +18,16 @@ func TestMergeKeepsTheFormat(t *testing.T) {
 		{"version.yaml", "%YAML 1.2\n---\nb: 1\nc: 1\n", "%YAML 1.2\n---\nx: 1\nb: 1\nc: 1\n", "%YAML 1.2\n---\nb: 1\nc: 1\nx: 2\n", "a duplicated key"},
 		{"anchor.yaml", "a: &x 1\nb: 1\n", "a: 1\nb: 1\n", "a: &x 1\nb: 1\nc: *x\n", "not be valid YAML"},
 		{"key.toml", "a=1\n", "k=1\na=1\n", "a=1\nk=2\n", "not be valid TOML"},
+		{"removed.yaml", "o: 1\no: 2\na: 0\nb: 0\n", "o: 2\na: 0\nk: 1\nb: 0\n", "o: 1\no: 2\na: 0\nb: 0\nk: 2\n", "a duplicated key"},
+		{"same-key.yaml", "k: 1\nk: 2\na:\n b: 0\n", "k: 2\na:\n k: 1\n b: 0\n", "k: 1\nk: 2\na:\n b: 0\n k: 2\n", "a duplicated key"},
+		{"removed.json", "{\n\"o\":1,\n\"o\":2,\n\"a\":0,\n\"b\":0}", "{\n\"o\":2,\n\"k\":1,\n\"a\":0,\n\"b\":0}",
+			"{\n\"o\":1,\n\"o\":2,\n\"a\":0,\n\"k\":2,\n\"b\":0}", "a duplicated key"},
+		{"inherited.yaml", "a:\n b: 0\n o: 1\n o: 2\n", "z:\n b: 0\n o: 1\n o: 2\n", "a:\n b: 0\n o: 1\n o: 2\n o: 3\n", ""},
+		{"slash.yaml", `a: "\/\\/"` + "\n", "k: 1\n" + `a: "\/\\/"` + "\n", `a: "\/\\/"` + "\nk: 2\n", "a duplicated key"},
+		{"plain-slash.yaml", "a: 1\n", "k\\/: 1\na: 1\n", "a: 1\nk/: 2\n", ""},
+		{"surrogates.yaml", `a: "\ud83d\uDE00"` + "\n", "k: 1\n" + `a: "\ud83d\uDE00"` + "\n", `a: "\ud83d\uDE00"` + "\nk: 2\n", "a duplicated key"},
+		{"numbers.toml", largeNumbers, "k=1\n" + largeNumbers, largeNumbers + "k=2\n", "not be valid TOML"},
+		{"number-keys.toml", largeNumbers, "18446744073709551616=1\n" + largeNumbers, largeNumbers + "18446744073709551617=2\n", ""},
 		{"header.csv", "", "id\n1\n", "name\nx\n", "header"},
 		{"header.tsv", "1\n", "id\n1\n", "id\n1\n", "header"},
 		{"column.csv", "a\n\n", "a,b\n\n", "a\n\n1\n", "numbers of fields"},
