@@ -27,18 +27,11 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
-### 5. [An edited, hard-linked and moved file is lost](bugs/hard-linked-move-is-lost.md)
+### 6. [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
-- **Trigger:** On the overlay backend, a run edits a saved file, links and moves it to two excluded or regenerable names, and creates its old path again. The commit exits 0 without either name.
-- **Cause:** `FindFileOrigin` recognizes a copied-up file only if it has one link (X38).
-- **Suggested fix:** Recognize each name of that inode.
-- **Test:** None yet.
-
-### 6. [`put` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
-
-- **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. The `put` exits 0 (P3, W3). `watch --after N` likewise follows the successor.
-- **Cause:** The request has only a name and a number.
-- **Suggested fix:** Let callers pass the workspace's ID from `cat` to `put`. No rule on today's request can tell the two callers apart.
+- **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. `watch --after N` likewise follows the successor. An executor of an earlier release has no such ID.
+- **Cause:** The request has only a name and a number (P3, W3).
+- **Why no fix:** A caller that has read the successor sends the same request.
 - **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.
 
 ### 7. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
@@ -71,13 +64,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** An undeclared output looks exactly like a source.
 - **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
-
-### 11. [A merge duplicates a key](bugs/merged-yaml-does-not-load.md)
-
-- **Trigger:** Both sides of a text merge add one key at different lines, and one also removes another duplicate. Or the file is valid YAML or TOML that Go's parser refuses, as with the escape `\/` or an integer above 2^63 (G9).
-- **Cause:** The check compares the numbers of duplicates, and is skipped if a side does not parse.
-- **Suggested fix:** Compare the sets of duplicated keys.
-- **Test:** `TestMergeDuplicatesAKeyWhileAnotherDuplicateIsRemoved` in `test/knownbugs`, as an expected failure.
 
 ### 12. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
@@ -227,6 +213,8 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
   its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
 - A rerun's [reversal of a replayed change](bugs/deletion-of-a-replayed-file-is-dropped.md) is not listed by `status`, does not make `unmount` refuse, and is not in a checkpoint.
 - On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md).
+- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
+- A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
@@ -250,8 +238,6 @@ Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
-- Under a `json` rule, if both sides reorder one object's keys, this side's order is dropped (G8).
-- `--require-unchanged 'app/[id].tsx'` is a glob while that path is absent, so it does not cover the path's creation.
 - `log --path` refuses `d/`, `./d` and `.`, which `ls` accepts. `create --from-tar` keeps an earlier file when a later member of its name is a FIFO.
   `examples/shell/agent-loop.sh` deletes the workspace's other merge rules.
 
