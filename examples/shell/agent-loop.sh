@@ -18,9 +18,9 @@ run_agent() {
 		# A real agent calls its model and its tools here.
 		echo "step $step saw $known notes" >>"work/$name.txt"
 
-		# Publish the memory alone. The workspace's merge rule unites concurrent appends.
+		# Publish the memory alone. --merge union unites concurrent appends.
 		echo "{\"agent\": \"$name\", \"step\": $step}" >>memory/notes.jsonl
-		retry snapws commit . --path memory -m "$name: step $step"
+		retry snapws commit . --path memory --merge union -m "$name: step $step"
 	done
 	# bubblewrap kills what is left in the sandbox when this exits, and half-done work would then be committed.
 	while kill -0 -1 2>/dev/null; do sleep 0.05; done
@@ -44,7 +44,6 @@ start_sandbox() {
 }
 
 supervise() {
-	snapws config "$1" --merge 'memory/*.jsonl=union' >/dev/null
 	processes=
 	for name in ada ben cy; do
 		snapws run "$1" --label "agent=$name" -- sh "$(realpath "$0")" --sandbox "$name" &
