@@ -81,6 +81,9 @@ func testTarMembers(t *testing.T, f *fixture) {
 		tar.Header{Name: "hard", Typeflag: tar.TypeLink, Linkname: "./a/b/file"},
 		tar.Header{Name: "fifo", Typeflag: tar.TypeFifo},
 		tar.Header{Name: "twice"}, tar.Header{Name: "./twice"},
+		tar.Header{Name: "replaced"}, tar.Header{Name: "replaced", Typeflag: tar.TypeFifo},
+		tar.Header{Name: "second-name", Typeflag: tar.TypeLink, Linkname: "replaced"},
+		tar.Header{Name: "twice", Typeflag: tar.TypeChar}, tar.Header{Name: "./twice"},
 		tar.Header{Name: "old", ModTime: time.Date(1500, 1, 1, 0, 0, 0, 0, time.UTC)},
 	))
 	require.NoError(t, err)
@@ -88,7 +91,7 @@ func testTarMembers(t *testing.T, f *fixture) {
 	for _, path := range result.Skipped {
 		skipped = append(skipped, path.Path)
 	}
-	assert.Equal(t, []string{"a/b/file", "fifo", "hard", "old"}, skipped)
+	assert.Equal(t, []string{"a/b/file", "fifo", "hard", "old", "replaced", "second-name"}, skipped)
 	assert.Equal(t, []string{"a", "a/b", "a/b/file", "hard", "old", "twice"}, f.listPaths("", client.ListOptions{Recursive: true}))
 	f.requireContent("hard", "a/b/file")
 	f.requireContent("twice", "./twice")
@@ -110,6 +113,7 @@ func testTarRefusals(t *testing.T, f *fixture) {
 		{buildArchive(t, tar.Header{Name: "l", Typeflag: tar.TypeSymlink, Linkname: ".."}, tar.Header{Name: "l/x"}), `through the symbolic link "l"`},
 		{buildArchive(t, tar.Header{Name: "l", Typeflag: tar.TypeLink, Linkname: "../x"}), "no earlier file of the archive"},
 		{buildArchive(t, tar.Header{Name: "a/b"}, tar.Header{Name: "a"}), `below the file "a"`},
+		{buildArchive(t, tar.Header{Name: "a/b"}, tar.Header{Name: "a", Typeflag: tar.TypeFifo}), `below the FIFO "a"`},
 		{nil, "end-of-archive marker"},
 		{valid[:1024], "end-of-archive marker"},
 		{valid[:512], "unexpected EOF"},

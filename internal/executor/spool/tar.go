@@ -37,6 +37,8 @@ type archiveReader struct {
 	entries    map[string]manifest.Entry
 	totalBytes int64
 	skipped    []snapshot.Skipped
+	// specialReasons has the type of each name whose last member is a FIFO or a device.
+	specialReasons map[string]string
 }
 
 // ReadTar returns the content of a tar archive, which may be compressed with gzip or zstd. Of two members with one name the later stands.
@@ -46,7 +48,7 @@ func (s *Spool) ReadTar(input io.Reader) (*snapshot.Capture, error) {
 		return nil, newArchiveError(err)
 	}
 	defer closeStream()
-	a := &archiveReader{spool: s, entries: map[string]manifest.Entry{}}
+	a := &archiveReader{spool: s, entries: map[string]manifest.Entry{}, specialReasons: map[string]string{}}
 	if err := a.readMembers(&countingReader{source: stream}); err != nil {
 		return nil, err
 	}
@@ -59,6 +61,9 @@ func (s *Spool) ReadTar(input io.Reader) (*snapshot.Capture, error) {
 		return nil, err
 	}
 	entries := slices.SortedFunc(maps.Values(a.entries), func(a, b manifest.Entry) int { return strings.Compare(a.Path, b.Path) })
+	for name, reason := range a.specialReasons {
+		a.addSkipped(name, reason)
+	}
 	slices.SortStableFunc(a.skipped, func(a, b snapshot.Skipped) int { return strings.Compare(a.Path, b.Path) })
 	return snapshot.NewCapture(manifest.Tree{}.Apply(entries), a.skipped, s.ReadChunk), nil
 }
@@ -155,10 +160,12 @@ func (a *archiveReader) addMember(header *tar.Header, content io.Reader) error {
 			entry, err = a.spool.AddFile(entry, content)
 		}
 	case tar.TypeLink:
+		if reason := a.specialReasons[path.Clean(header.Linkname)]; reason != "" {
+			return a.addSpecialMember(name, reason)
+		}
 		entry, err = a.copyLinkTarget(name, header.Linkname)
 	case tar.TypeFifo, tar.TypeChar, tar.TypeBlock:
-		a.addSkipped(name, specialMemberReasons[header.Typeflag])
-		return manifest.ValidateTotals(int64(len(a.skipped)), 0)
+		return a.addSpecialMember(name, specialMemberReasons[header.Typeflag])
 	default:
 		err = apierror.New(apierror.InvalidArgument, "the archive's member %q has the unsupported type %q", header.Name, header.Typeflag)
 	}
@@ -169,7 +176,20 @@ func (a *archiveReader) addMember(header *tar.Header, content io.Reader) error {
 	a.addSkippedAttributes(name, header.PAXRecords)
 	a.totalBytes += entry.Size - a.entries[name].Size
 	a.entries[name] = entry
-	return manifest.ValidateTotals(int64(max(len(a.entries), len(a.skipped))), a.totalBytes)
+	delete(a.specialReasons, name)
+	return a.validateTotals()
+}
+
+// addSpecialMember omits a FIFO or a device, and the earlier member of its name.
+func (a *archiveReader) addSpecialMember(name, reason string) error {
+	a.totalBytes -= a.entries[name].Size
+	delete(a.entries, name)
+	a.specialReasons[name] = reason
+	return a.validateTotals()
+}
+
+func (a *archiveReader) validateTotals() error {
+	return manifest.ValidateTotals(int64(max(len(a.entries), len(a.skipped)+len(a.specialReasons))), a.totalBytes)
 }
 
 func (a *archiveReader) copyLinkTarget(name, linkName string) (manifest.Entry, error) {
@@ -215,6 +235,8 @@ func (a *archiveReader) addParents() error {
 				return apierror.New(apierror.InvalidArgument, "the archive's member %q escapes its directory through the symbolic link %q", name, ancestor)
 			} else if kind == manifest.File {
 				return apierror.New(apierror.InvalidArgument, "the archive's member %q is below the file %q", name, ancestor)
+			} else if reason := a.specialReasons[ancestor]; reason != "" {
+				return apierror.New(apierror.InvalidArgument, "the archive's member %q is below the %s %q", name, reason, ancestor)
 			}
 			a.entries[ancestor] = manifest.Entry{Path: ancestor, Kind: manifest.Directory, Mode: 0o755, ModifiedNanos: nowNanos}
 		}
