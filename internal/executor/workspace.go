@@ -171,6 +171,11 @@ func (s *service) ListWorkspaces(ctx context.Context, request *pb.ListWorkspaces
 }
 
 func (s *service) ReadLog(ctx context.Context, request *pb.ReadLogRequest) (*pb.ReadLogResponse, error) {
+	logPath, err := normalizePath(request.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	request.Path = []byte(logPath)
 	response, err := writeback.Read(ctx, s.writer, storageAPI.ReadLog, request)
 	for _, info := range response.GetGenerations() {
 		if len(info.GetKeyedDigest()) > 0 {
