@@ -34,20 +34,36 @@ func (s *service) CancelMount(ctx context.Context, request *pb.CancelMountReques
 	if err != nil {
 		return &pb.UnmountResponse{}, nil //nolint:nilerr // The call cannot have mounted there either.
 	}
-	if status := m.status.Load(); status != nil && status.record.GetCallId() != callID {
-		return &pb.UnmountResponse{}, nil
+	if status := m.status.Load(); status != nil {
+		if isCancelable, err := s.isCancelable(ctx, status.record, callID); !isCancelable {
+			return &pb.UnmountResponse{}, err
+		}
 	}
 	if err := m.acquire(ctx); err != nil {
 		return nil, err
 	}
 	defer m.release()
-	if m.isRemoved || m.record.GetCallId() != callID || !mayUse(ctx, m.record) {
+	if m.isRemoved {
 		return &pb.UnmountResponse{}, nil
+	}
+	m.isCanceling.Store(true)
+	defer m.isCanceling.Store(false)
+	if isCancelable, err := s.isCancelable(ctx, m.record, callID); !isCancelable {
+		return &pb.UnmountResponse{}, err
 	}
 	if err := cmp.Or(m.commitState.WithdrawPending(ctx), m.checkReported()); err != nil {
 		return nil, err
 	}
 	return &pb.UnmountResponse{}, s.endMount(ctx, m, func(capture *snapshot.Capture) error { return m.checkSaved(ctx, capture) })
+}
+
+// isCancelable reports whether the call with callID made the mount of record, and no repeat has claimed it.
+func (s *service) isCancelable(ctx context.Context, record *pb.LocalMount, callID string) (bool, error) {
+	if record.GetCallId() != callID || !mayUse(ctx, record) {
+		return false, nil
+	}
+	isClaimed, err := s.store.HasClaim(record.GetPublicId())
+	return !isClaimed && err == nil, err
 }
 
 // detachFromCaller returns a context that ends at the call's deadline, when the executor stops, or cancelTimeout after the caller has left.

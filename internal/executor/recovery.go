@@ -248,4 +248,5 @@ func (s *service) removeMount(m *mount) {
 		s.closeInstance(i)
 	}
 	s.mounts.remove(m)
+	s.deleteClaim(m.record)
 }

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"log/slog"
 
 	"google.golang.org/protobuf/proto"
 
@@ -67,11 +68,9 @@ func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*p
 			return nil, apierror.New(apierror.InvalidArgument, "request ID %q was used for the mount at %q, and this request has another directory or other options",
 				request.GetRequestKey(), record.GetDirectory())
 		}
-		if s.renewMount(m); status.recoveryErr != nil || record.GetCallId() != "" || m.expiry.isUnmounting.Load() {
-			var err error
-			if status, err = s.claimKeyedMount(ctx, m); status == nil {
-				return nil, err
-			}
+		status, err := s.claimKeyedMount(ctx, m, status)
+		if status == nil {
+			return nil, err
 		}
 		info := s.describeMount(status)
 		info.Replayed = true
@@ -82,22 +81,35 @@ func (s *service) replayMount(ctx context.Context, request *pb.MountRequest) (*p
 
 // claimKeyedMount returns the status of m once its directory shows the snapshot, and a late CancelMount of the first call cannot remove it.
 // It returns nil and no error if the mount has ended.
-func (s *service) claimKeyedMount(ctx context.Context, m *mount) (*mountStatus, error) {
+//
+// It takes the lock, which a commit may hold for long, only to wait for a recovery or a removal. It stores the claim and then
+// reads isCanceling, and CancelMount does the reverse. So either the cancellation sees the claim, or the repeat waits for its result.
+func (s *service) claimKeyedMount(ctx context.Context, m *mount, status *mountStatus) (*mountStatus, error) {
+	if err := s.store.AddClaim(status.record.GetPublicId()); err != nil {
+		return nil, err
+	}
+	s.renewMount(m)
+	if status.recoveryErr == nil && !m.isCanceling.Load() && !m.expiry.isUnmounting.Load() && s.mounts.get(m.directory) == m {
+		return status, nil
+	}
 	if err := m.acquire(ctx); err != nil {
 		return nil, writeback.MarkUnapplied(err)
 	}
 	defer m.release()
 	if err := s.recoverMount(ctx, m); m.isRemoved {
+		s.deleteClaim(status.record) // The removal may have preceded AddClaim.
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	for _, i := range m.listInstances() {
-		record := proto.CloneOf(i.record)
-		record.CallId = ""
-		if err := s.replaceRecord(i, record); err != nil {
-			return nil, err
-		}
-	}
 	return m.getStatus(), nil
+}
+
+func (s *service) deleteClaim(record *pb.LocalMount) {
+	if record.GetRequestKey() == "" {
+		return
+	}
+	if err := s.store.DeleteClaim(record.GetPublicId()); err != nil {
+		slog.Warn("cannot delete the claim of a mount that has ended", "mount_id", record.GetPublicId(), "error", err)
+	}
 }

@@ -85,6 +85,8 @@ type mount struct {
 	status      atomic.Pointer[mountStatus]
 	preparation preparation
 	expiry      expiry
+	// isCanceling is set while CancelMount holds the lock and may remove the mount.
+	isCanceling atomic.Bool
 	// commitCallCount counts the calls of Commit that hold or await the lock. awaited is the acknowledgement that the last one needs, or nil.
 	commitCallCount atomic.Int32
 	awaited         atomic.Pointer[awaitedAcknowledgement]

@@ -39,6 +39,7 @@ const (
 	clusterKey  = "c"
 	sequenceKey = "s"
 	mountPrefix = 'm'
+	claimPrefix = "r"
 	// The key of a tombstone continues with its time and its mount's ID.
 	tombstonePrefix = 't'
 
