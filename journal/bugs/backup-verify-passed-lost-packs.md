@@ -6,3 +6,4 @@
 - **Fix:** Each lost or partly salvaged pack is a problem. An invalid pack record of the first release is none, since no file can need it. Pruning is unchanged.
 - **Cost:** A location fails `backup verify` until its last backup with a lost pack is pruned, also if no retained file needs that pack.
 - **Test:** `TestBackupKeepsTheIntactFramesOfADamagedPack` and `TestLostPacksBlockNoProcedure`.
+  `TestOverrideUnderLoadLosesNoLaterCommit` had required the wrong exit code 0, and failed in CI with the fix. It now requires exactly the lost packs as problems.

@@ -41,6 +41,7 @@ type takenBackup struct {
 func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, readGenerations func() map[string]uint64) *backupLoop {
 	loop, identityDirectory := &backupLoop{location: t.TempDir()}, cluster.Storage[0].IdentityDirectory
 	loop.runs.Go(func() {
+		lostPacks := map[string][]string{}
 		for ; !loop.isStopping.Load(); time.Sleep(200 * time.Millisecond) {
 			taken := &takenBackup{minGenerations: readGenerations()}
 			ctx, cancel := context.WithTimeout(context.Background(), testcluster.WaitTimeout)
@@ -49,17 +50,37 @@ func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, readGenerations
 			if cancel(); err != nil {
 				assert.Equal(t, 75, command.ProcessState.ExitCode(), "%s", output)
 			} else if assert.NoError(t, json.Unmarshal(output, &taken.Summary)) {
+				lostPacks[taken.Name] = taken.LostPacks
 				loop.newest.Store(taken)
 				loop.successCount.Add(1)
 			}
 			if loop.newest.Load() != nil {
-				output, err = exec.CommandContext(context.Background(), cluster.Binary, "backup", "verify", loop.location).CombinedOutput()
-				assert.NoError(t, err, "%s", output)
+				verifyLocation(t, cluster, loop.location, lostPacks)
 			}
 		}
 	})
 	t.Cleanup(loop.stop)
 	return loop
+}
+
+// verifyLocation requires one problem for each pack that lostPacks has under the name of a stored backup, and no other problem.
+func verifyLocation(t *testing.T, cluster *testcluster.Cluster, location string, lostPacks map[string][]string) {
+	command := exec.CommandContext(context.Background(), cluster.Binary, "backup", "verify", location, "--json")
+	output, err := command.Output()
+	var report backup.Report
+	if !assert.NoError(t, json.Unmarshal(output, &report), "%v: %s", err, output) {
+		return
+	}
+	const problemFormat = "backup %q: the cluster had lost %s, so files that need its missing chunks are unreadable after a restore"
+	var expected []string
+	for _, name := range report.Backups {
+		for _, pack := range lostPacks[name] {
+			expected = append(expected, fmt.Sprintf(problemFormat, name, pack))
+		}
+	}
+	assert.NotEmpty(t, report.Backups, "%s", output)
+	assert.ElementsMatch(t, expected, report.Problems)
+	assert.Equal(t, min(len(expected), 1), command.ProcessState.ExitCode(), "%s", output)
 }
 
 func (l *backupLoop) stop() {
