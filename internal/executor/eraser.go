@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,15 +28,21 @@ const (
 	// maxErasureTasks stops the reading of purges, which bounds the list in each renewal.
 	maxErasureTasks     = 4096
 	erasedIndexFileName = "erased-index"
+	// fenceIndexFileName has the fence index of the log that the erased index belongs to.
+	fenceIndexFileName = "erased-fence-index"
 )
 
 // An eraser follows the cluster's finished purges, and removes their content from this executor's files. See journal/purge.md.
 //
 // A task that waits for a mount delays no other. The file at path has the index up to which no task is left,
 // so a restart, also on an older copy of the data directory, repeats every task that it needs.
+//
+// After a loss, storage uses log indexes and generation numbers again. It then lists all purges anew, and neither
+// a cached generation's number nor that of a mount from before the loss shows that it lacks purged content.
 type eraser struct {
 	*service
-	path string
+	path, fencePath             string
+	fenceIndex, savedFenceIndex uint64
 	// listedIndex is the finish_index up to which each purge is erased or has a task.
 	listedIndex, savedIndex uint64
 	tasks                   []*erasureTask
@@ -60,10 +68,10 @@ type layerDropper interface{ DropLayers(id.Workspace) }
 
 // newEraser reports the saved progress, so it precedes the first renewal.
 func (s *service) newEraser() *eraser {
-	e := &eraser{service: s, path: filepath.Join(s.dataDirectory, erasedIndexFileName)}
-	e.savedIndex = durable.ReadNumber(e.path)
-	e.listedIndex = e.savedIndex
-	s.session.SetErasureProgress(&pb.ErasureProgress{Index: e.savedIndex})
+	e := &eraser{service: s, path: filepath.Join(s.dataDirectory, erasedIndexFileName), fencePath: filepath.Join(s.dataDirectory, fenceIndexFileName)}
+	e.savedIndex, e.savedFenceIndex = durable.ReadNumber(e.path), durable.ReadNumber(e.fencePath)
+	e.listedIndex, e.fenceIndex = e.savedIndex, e.savedFenceIndex
+	s.session.SetErasureProgress(&pb.ErasureProgress{Index: e.savedIndex, FenceIndex: e.fenceIndex})
 	return e
 }
 
@@ -90,12 +98,22 @@ func (e *eraser) addTasks(ctx context.Context) error {
 	if len(e.tasks) >= maxErasureTasks {
 		return nil
 	}
-	request := &pb.ListPurgesRequest{AfterIndex: e.listedIndex}
+	request := &pb.ListPurgesRequest{AfterIndex: e.listedIndex, FenceIndex: new(e.fenceIndex)}
 	response, err := storageclient.Read(ctx, e.storage, func(ctx context.Context, api storageAPI) (*pb.ListPurgesResponse, error) {
 		return api.ListPurges(ctx, request)
 	})
-	if err != nil || response.GetLastIndex() == e.listedIndex {
+	if err != nil {
 		return err
+	}
+	fenceIndex := *cmp.Or(response.FenceIndex, request.FenceIndex)
+	if response.GetLastIndex() == e.listedIndex && fenceIndex == e.fenceIndex {
+		return nil
+	}
+	if fenceIndex > 0 {
+		// The result names the mounts that the fence has invalidated.
+		if err := e.session.Renew(ctx); err != nil {
+			return err
+		}
 	}
 	endedPaths := statedir.ListEndedPaths(e.mountDirectory)
 	var kept []snapshot.KeptDirectory
@@ -117,7 +135,7 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		}
 		e.addTask(record.GetFinishIndex(), erasures, endedPaths, kept)
 	}
-	e.listedIndex = response.GetLastIndex()
+	e.listedIndex, e.fenceIndex = response.GetLastIndex(), fenceIndex
 	return nil
 }
 
@@ -144,6 +162,9 @@ func (e *eraser) addTask(finishIndex uint64, erasures []*cache.Erasure, endedPat
 func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 	for _, task := range e.tasks {
 		task.erasures = slices.DeleteFunc(task.erasures, func(erasure *cache.Erasure) bool {
+			if erasure.MayHaveLostGenerations = e.fenceIndex > 0; erasure.MayHaveLostGenerations && e.hasExpiredMount(erasure.WorkspaceID()) {
+				return false
+			}
 			isDone, erasureErr := e.fetcher.AdvanceErasure(erasure)
 			err = errors.Join(err, erasureErr)
 			return isDone
@@ -161,7 +182,7 @@ func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 		}
 		e.tasks = slices.DeleteFunc(e.tasks, isDone)
 	}
-	progress, erasedIndex := &pb.ErasureProgress{Index: e.listedIndex}, e.listedIndex
+	progress, erasedIndex := &pb.ErasureProgress{Index: e.listedIndex, FenceIndex: e.fenceIndex}, e.listedIndex
 	for _, task := range e.tasks {
 		if task.finishIndex == 0 {
 			progress.Index, erasedIndex = 0, 0
@@ -175,6 +196,21 @@ func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 		}
 		e.savedIndex = erasedIndex
 	}
+	if e.fenceIndex != e.savedFenceIndex { // It is written second, because it makes the saved index valid.
+		if writeErr := durable.WriteNumber(e.fencePath, e.fenceIndex); writeErr != nil {
+			return errors.Join(err, writeErr)
+		}
+		e.savedFenceIndex = e.fenceIndex
+	}
 	e.session.SetErasureProgress(progress)
 	return err
+}
+
+// hasExpiredMount reports whether storage has no pin for a mount of this workspace, or of a fork that has it as its root.
+func (e *eraser) hasExpiredMount(workspaceID id.Workspace) bool {
+	return slices.ContainsFunc(e.mounts.listStatuses(), func(status *mountStatus) bool {
+		workspace := status.record.GetWorkspace()
+		isRelated := bytes.Equal(workspace.GetId(), workspaceID[:]) || bytes.Equal(workspace.GetRootId(), workspaceID[:])
+		return isRelated && e.session.IsExpired(status.id)
+	})
 }

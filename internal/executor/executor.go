@@ -230,7 +230,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.fetcher.OnSegmentRetired(s.backend.RetireSegment)
 	s.session = session.New(s.storage, s.store.Sync)
-	s.session.MayRelease = s.identity.mayRelease
+	s.session.MayRelease, s.session.ListOpenedMounts = s.identity.mayRelease, s.mounts.listMountIDs
 	s.writer = writeback.New(s.storage, s.packs, s.fetcher, s.session, s.store)
 	if err := s.loadMounts(); err != nil {
 		return err

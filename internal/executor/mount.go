@@ -414,7 +414,7 @@ func (s *service) describeMount(status *mountStatus) *pb.MountInfo {
 		info.Problem = fmt.Sprintf("its base is damaged, so it cannot commit new content: %v", damage)
 	case status.hasPending:
 		info.Problem = "the outcome of its last commit is unknown; repeat that commit, with the same options, to get it"
-	case s.session.IsExpired(status.id, record.GetIndex()):
+	case s.session.IsExpired(status.id):
 		info.Problem = "its lease expired; rebase it, or commit it with --to-fork"
 	case status.unreported != nil:
 		info.Problem = "no caller has received the result of its last commit; repeat that commit, with the same options, to get it"

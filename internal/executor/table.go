@@ -301,6 +301,24 @@ func (t *mountTable) list() []*mount {
 	return mounts
 }
 
+// listStatuses returns the status of each published mount.
+func (t *mountTable) listStatuses() (statuses []*mountStatus) {
+	for _, m := range t.list() {
+		if status := m.status.Load(); status != nil {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+// listMountIDs returns the IDs of the published mounts.
+func (t *mountTable) listMountIDs() (mountIDs []id.Mount) {
+	for _, status := range t.listStatuses() {
+		mountIDs = append(mountIDs, status.id)
+	}
+	return mountIDs
+}
+
 func cleanDirectory(clientDirectory []byte) (string, error) {
 	directory := string(clientDirectory)
 	if len(directory) > manifest.MaxPathBytes {

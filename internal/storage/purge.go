@@ -33,11 +33,12 @@ func (s *service) PlanPurge(ctx context.Context, request *pb.PurgeRequest) (*pb.
 
 // ListPurges needs no round of the quorum, and usually no snapshot, because every executor polls it.
 func (s *service) ListPurges(ctx context.Context, request *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
-	if err := s.replica.waitForRead(ctx, max(request.GetAfterIndex(), 1)); err != nil {
+	if err := s.replica.waitForRead(ctx, max(request.GetAfterIndex(), request.GetFenceIndex(), 1)); err != nil {
 		return nil, err
 	}
-	if global := s.replica.getGlobal(); global != nil && global.GetPurgeIndex() == request.GetAfterIndex() {
-		return &pb.ListPurgesResponse{LastIndex: request.GetAfterIndex()}, nil
+	global := s.replica.getGlobal()
+	if global != nil && global.GetPurgeIndex() == request.GetAfterIndex() && global.GetFenceIndex() == request.GetFenceIndex() {
+		return &pb.ListPurgesResponse{LastIndex: request.GetAfterIndex(), FenceIndex: new(global.GetFenceIndex())}, nil
 	}
 	return queryState(s.replica, func(view *state.View) (*pb.ListPurgesResponse, error) { return view.ListPurges(request) })
 }

@@ -695,7 +695,9 @@ func (x *PurgeRecord) GetFinishClock() int64 {
 type ListPurgesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A finish_index.
-	AfterIndex    uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// The fence_index that came with after_index. If it is set and not current, the list starts with the first recorded purge.
+	FenceIndex    *uint64 `protobuf:"varint,2,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,6 +739,13 @@ func (x *ListPurgesRequest) GetAfterIndex() uint64 {
 	return 0
 }
 
+func (x *ListPurgesRequest) GetFenceIndex() uint64 {
+	if x != nil && x.FenceIndex != nil {
+		return *x.FenceIndex
+	}
+	return 0
+}
+
 type ListPurgesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first of the purges that finished after after_index, in that order, with only the fields that name their generations.
@@ -744,7 +753,9 @@ type ListPurgesResponse struct {
 	// Some of them are no longer recorded, or after_index is from a lost log. The node must erase what any purge may have dropped.
 	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// The next request's after_index.
-	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// GlobalRecord.fence_index, for the next request. A build that supports only version 2 leaves it unset.
+	FenceIndex    *uint64 `protobuf:"varint,4,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,13 +811,22 @@ func (x *ListPurgesResponse) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *ListPurgesResponse) GetFenceIndex() uint64 {
+	if x != nil && x.FenceIndex != nil {
+		return *x.FenceIndex
+	}
+	return 0
+}
+
 // A node has erased the purges whose finish_index is at most index and not in pending_indexes.
 type ErasureProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Index          uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	PendingIndexes []uint64               `protobuf:"varint,2,rep,packed,name=pending_indexes,json=pendingIndexes,proto3" json:"pending_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The GlobalRecord.fence_index of the log that has these indexes. Under another one they may belong to lost entries.
+	FenceIndex    uint64 `protobuf:"varint,3,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErasureProgress) Reset() {
@@ -851,6 +871,13 @@ func (x *ErasureProgress) GetPendingIndexes() []uint64 {
 		return x.PendingIndexes
 	}
 	return nil
+}
+
+func (x *ErasureProgress) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
 }
 
 var File_purge_proto protoreflect.FileDescriptor
@@ -902,18 +929,26 @@ const file_purge_proto_rawDesc = "" +
 	"\ffinish_index\x18\x06 \x01(\x04R\vfinishIndex\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.snapws.v1.WorkspaceCopyR\x06copies\x12\x19\n" +
 	"\bbase_ids\x18\b \x03(\fR\abaseIds\x12!\n" +
-	"\ffinish_clock\x18\t \x01(\x03R\vfinishClock\"4\n" +
+	"\ffinish_clock\x18\t \x01(\x03R\vfinishClock\"j\n" +
 	"\x11ListPurgesRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
-	"afterIndex\"\x88\x01\n" +
+	"afterIndex\x12$\n" +
+	"\vfence_index\x18\x02 \x01(\x04H\x00R\n" +
+	"fenceIndex\x88\x01\x01B\x0e\n" +
+	"\f_fence_index\"\xbe\x01\n" +
 	"\x12ListPurgesResponse\x12.\n" +
 	"\x06purges\x18\x01 \x03(\v2\x16.snapws.v1.PurgeRecordR\x06purges\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"P\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12$\n" +
+	"\vfence_index\x18\x04 \x01(\x04H\x00R\n" +
+	"fenceIndex\x88\x01\x01B\x0e\n" +
+	"\f_fence_index\"q\n" +
 	"\x0fErasureProgress\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
-	"\x0fpending_indexes\x18\x02 \x03(\x04R\x0ependingIndexesB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"\x0fpending_indexes\x18\x02 \x03(\x04R\x0ependingIndexes\x12\x1f\n" +
+	"\vfence_index\x18\x03 \x01(\x04R\n" +
+	"fenceIndexB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_purge_proto_rawDescOnce sync.Once
@@ -963,6 +998,8 @@ func file_purge_proto_init() {
 	if File_purge_proto != nil {
 		return
 	}
+	file_purge_proto_msgTypes[11].OneofWrappers = []any{}
+	file_purge_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

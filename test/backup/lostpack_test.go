@@ -23,7 +23,7 @@ func TestCommitToForkUploadsTheContentOfALostPack(t *testing.T) {
 	mount := cluster.Mount(executor, "ws", client.MountOptions{})
 	require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "unsaved"), []byte("work"), 0o644))
 	cluster.Storage[0].Restart()
-	declareLost(t, cluster)
+	cluster.DeclareLost()
 	problems, err := executor.Client.Verify(t.Context(), "ws")
 	require.NoError(t, err)
 	require.NotEmpty(t, problems)

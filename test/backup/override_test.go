@@ -11,18 +11,6 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// declareLost ends all storage nodes but the first, and continues with that one.
-func declareLost(t *testing.T, cluster *testcluster.Cluster) {
-	survivor := cluster.Storage[0]
-	arguments := []string{"cluster", "declare-lost", "--accept-data-loss", "--identity-dir", survivor.IdentityDirectory}
-	for _, node := range cluster.Storage[1:] {
-		node.Kill()
-		arguments = append(arguments, node.Name)
-	}
-	testcluster.RunTool(t, cluster.Binary, arguments...)
-	survivor.Restart()
-}
-
 func writeAndCommit(t *testing.T, executor *testcluster.Node, mount client.Mount, content string) error {
 	require.NoError(t, os.WriteFile(filepath.Join(mount.Path, "file"), []byte(content), 0o644))
 	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
@@ -44,7 +32,7 @@ func TestMountFromBeforeAnOverrideCannotOverwriteACommit(t *testing.T) {
 			require.NoError(t, old.Client.Unmount(t.Context(), cluster.Mount(old, "ws", client.MountOptions{}).Path, client.UnmountOptions{}))
 		}
 		mounts = append(mounts, cluster.Mount(old, "ws", client.MountOptions{}))
-		declareLost(t, cluster)
+		cluster.DeclareLost()
 
 		generation, err := commitFile(t.Context(), other.Client, "ws", "file", []byte("acknowledged"))
 		require.NoError(t, err)
@@ -80,7 +68,7 @@ func TestLostPacksBlockNoProcedure(t *testing.T) {
 	replacePack(t, cluster) // It is coded, so one node cannot rebuild it.
 	createBackup(t, cluster, earlier)
 	cluster.Storage[0].Restart()
-	declareLost(t, cluster)
+	cluster.DeclareLost()
 
 	_, err := executor.Collect(t.Context(), "")
 	require.NoError(t, err)

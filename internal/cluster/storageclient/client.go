@@ -101,7 +101,7 @@ func (c *Client) GetMembership() *pb.Membership {
 	return c.membership
 }
 
-// GetObservedIndex returns the highest log index of any result received.
+// GetObservedIndex returns the highest log index of any result received since storage last recovered from a loss.
 func (c *Client) GetObservedIndex() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -171,12 +171,12 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	return status, nil
 }
 
-// forgetLostHistory resets the log positions by which the client orders statuses, if storage has recovered from a loss since the last call.
+// forgetLostHistory resets the log positions by which the client orders statuses and results, if storage has recovered from a loss since the last call.
 func (c *Client) forgetLostHistory(fenceIndex uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if fenceIndex > c.fenceIndex {
-		c.fenceIndex, c.membershipIndex, c.confirmedIndex, c.leader.term = fenceIndex, 0, 0, 0
+		c.fenceIndex, c.membershipIndex, c.confirmedIndex, c.observedIndex, c.leader.term = fenceIndex, 0, 0, 0, 0
 		c.revocations.index.Store(0)
 	}
 }

@@ -30,7 +30,9 @@ func TestStatusAfterAFenceReplacesOneOfTheLostHistory(t *testing.T) {
 		require.NoError(t, err)
 	}
 	receiveStatus(3, 9, 500, 0, members)
+	client.observedIndex = 500
 	receiveStatus(1, 4, 100, 90, members[:2])
+	require.Zero(t, client.GetObservedIndex())
 	receiveStatus(2, 3, 95, 90, members[:1])
 	require.Len(t, client.GetMembership().GetMembers(), 2)
 	guess, _ := client.getLeaderGuess()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
 // An Erasure removes from one Workspace what purged generations may have left there.
@@ -13,6 +14,9 @@ import (
 // So an Erasure keeps only the members that have a pin, and the root unless its newest manifest was purged. It then
 // replaces each segment that has any other chunk. That set of segments is fixed, so later dead chunks do not prolong it.
 type Erasure struct {
+	// MayHaveLostGenerations keeps only pinned manifests. One that storage has lost can have purged content, whatever its number.
+	MayHaveLostGenerations bool
+
 	cache       *Cache
 	workspaceID id.Workspace
 	// end is the first generation of its member that was not purged. The zero value stands for unknown purges.
@@ -83,11 +87,21 @@ func (e *Erasure) dropMembers(w *Workspace) bool {
 	defer w.mutex.Unlock()
 	root := w.findMember(id.Workspace{})
 	isKept := map[id.Workspace]bool{{}: root != nil && e.end.Generation != 0 && !e.isPurged(root.latest)}
+	newestPinned := map[id.Workspace]manifest.Generation{}
 	for key := range w.pinCounts {
 		if e.isPurged(key) {
 			return false
 		}
 		isKept[key.ForkID] = true
+		if _, found := w.trees[key]; found {
+			newestPinned[key.ForkID] = max(newestPinned[key.ForkID], key.Generation)
+		}
+	}
+	if e.MayHaveLostGenerations {
+		for _, m := range w.members {
+			m.latest.Generation = newestPinned[m.latest.ForkID]
+			isKept[m.latest.ForkID] = m.latest.Generation != 0
+		}
 	}
 	w.members = slices.DeleteFunc(w.members, func(m *member) bool { return !isKept[m.latest.ForkID] })
 	w.cache.retainSummaries(w.slot, func(forkID id.Workspace) bool { return isKept[forkID] })

@@ -42,6 +42,8 @@ type Storage interface {
 type Session struct {
 	// MayRelease, if set, can keep a renewal from releasing anything. Set it before Run.
 	MayRelease func(context.Context) bool
+	// ListOpenedMounts, if set, returns mounts that storage has opened. Only those can become expired. Set it before Run.
+	ListOpenedMounts func() []id.Mount
 
 	storage Storage
 	// syncState makes the state that justifies each release durable.
@@ -50,8 +52,8 @@ type Session struct {
 	renewals  chan struct{}
 
 	mutex sync.Mutex
-	// held maps each held ID to the last log index at which storage had no pin for it, or 0.
-	held    map[[id.Size]byte]uint64
+	// held maps each held ID to whether it is a mount that has lost its pin.
+	held    map[[id.Size]byte]bool
 	erasure *pb.ErasureProgress
 	// leaseTTL is the one from which Run has derived its interval, or 0.
 	leaseTTL time.Duration
@@ -60,7 +62,7 @@ type Session struct {
 // New returns a Session. The caller holds all recovered IDs before it calls Run.
 func New(storage Storage, syncState func() error) *Session {
 	return &Session{
-		storage: storage, syncState: syncState, held: map[[id.Size]byte]uint64{},
+		storage: storage, syncState: syncState, held: map[[id.Size]byte]bool{},
 		closes: make(chan id.Mount, maxQueuedCloses), renewals: make(chan struct{}, 1),
 	}
 }
@@ -69,7 +71,7 @@ func New(storage Storage, syncState func() error) *Session {
 func (s *Session) Hold(liveID [id.Size]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.held[liveID] = 0
+	s.held[liveID] = false
 }
 
 // Release lets the next renewal drop what Hold kept.
@@ -116,11 +118,11 @@ func (s *Session) SetErasureProgress(progress *pb.ErasureProgress) {
 	s.erasure = progress
 }
 
-// IsExpired reports whether storage said that the pin made at openedIndex no longer exists.
-func (s *Session) IsExpired(mountID id.Mount, openedIndex uint64) bool {
+// IsExpired reports whether storage said that the pin of an opened mount no longer exists.
+func (s *Session) IsExpired(mountID id.Mount) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.held[mountID] > openedIndex
+	return s.held[mountID]
 }
 
 // Run renews the lease and closes mounts until ctx ends.
@@ -155,6 +157,13 @@ func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error)
 	if s.MayRelease == nil || s.MayRelease(ctx) {
 		renewal.ObservedIndex = observedIndex
 	}
+	// Log indexes cannot order the renewal after an opening, because storage uses them again after a loss.
+	isOpened := map[id.Mount]bool{}
+	if s.ListOpenedMounts != nil {
+		for _, mountID := range s.ListOpenedMounts() {
+			isOpened[mountID] = true
+		}
+	}
 	s.mutex.Lock()
 	renewal.Erasure = s.erasure
 	for liveID := range s.held {
@@ -175,8 +184,8 @@ func (s *Session) renew(ctx context.Context) (leaseTTL time.Duration, err error)
 	defer s.mutex.Unlock()
 	for _, data := range result.GetExpiredMountIds() {
 		if mountID, err := id.FromBytes[id.Mount](data); err == nil {
-			if _, held := s.held[mountID]; held {
-				s.held[mountID] = result.GetIndex()
+			if _, held := s.held[mountID]; held && isOpened[mountID] {
+				s.held[mountID] = true
 			}
 		}
 	}
@@ -209,6 +218,11 @@ func (s *Session) sendCloses(ctx context.Context) bool {
 // WaitForCloses gives other executors delay to send their queued closes, and releases every pin that this one no longer holds.
 func (s *Session) WaitForCloses(ctx context.Context, delay time.Duration) error {
 	time.Sleep(delay)
+	return s.Renew(ctx)
+}
+
+// Renew sends one renewal, and waits for its result.
+func (s *Session) Renew(ctx context.Context) error {
 	leaseTTL, err := s.renew(ctx)
 	if err == nil {
 		s.ObserveLeaseTTL(leaseTTL)

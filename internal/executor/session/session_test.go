@@ -41,8 +41,10 @@ func TestRenewalsListHeldIDsAndClosesAreBatched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		storage := &fakeStorage{}
 		s := New(storage, func() error { return nil })
-		kept := id.New[id.Mount]()
+		kept, opening := id.New[id.Mount](), id.New[id.Mount]()
+		s.ListOpenedMounts = func() []id.Mount { return []id.Mount{kept} }
 		s.Hold(kept)
+		s.Hold(opening)
 		go s.Run(t.Context())
 		for range 100 {
 			closed := id.New[id.Mount]()
@@ -62,9 +64,9 @@ func TestRenewalsListHeldIDsAndClosesAreBatched(t *testing.T) {
 		}
 		require.Equal(t, 1, closeCount)
 		require.GreaterOrEqual(t, renewalCount, 4)
-		require.Equal(t, [][]byte{kept.Bytes()}, last.GetLiveIds())
-		require.True(t, s.IsExpired(kept, 1))
-		require.False(t, s.IsExpired(kept, 1000), "a pin that was opened after the renewal")
+		require.ElementsMatch(t, [][]byte{kept.Bytes(), opening.Bytes()}, last.GetLiveIds())
+		require.True(t, s.IsExpired(kept))
+		require.False(t, s.IsExpired(opening), "a pin that is opened after the renewal")
 	})
 }
 

@@ -254,6 +254,9 @@ func (s *store) decodeResult(encoded []byte) *pb.Result {
 }
 
 // hasErased reports whether progress, which may be nil, covers a purge.
-func hasErased(progress *pb.ErasureProgress, record *pb.PurgeRecord) bool {
+func hasErased(progress *pb.ErasureProgress, record *pb.PurgeRecord, fenceIndex uint64) bool {
+	if progress.GetFenceIndex() != fenceIndex {
+		return false
+	}
 	return record.FinishIndex != 0 && record.FinishIndex <= progress.GetIndex() && !slices.Contains(progress.PendingIndexes, record.FinishIndex)
 }

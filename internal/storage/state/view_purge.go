@@ -184,10 +184,11 @@ func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, e
 	for _, record := range records {
 		holders.StorageIndex = max(holders.StorageIndex, cmp.Or(record.FinishIndex, allGenerations))
 	}
+	fenceIndex := v.getGlobal().FenceIndex
 	for name, value := range v.scan(makeKey(tableSession), nil) {
 		session := decodeRecord[pb.SessionRecord](value)
 		isRevokedOrRestored := session.RenewedClock < -maxDuration
-		if !isRevokedOrRestored && slices.ContainsFunc(records, func(record *pb.PurgeRecord) bool { return !hasErased(session.Erasure, record) }) {
+		if !isRevokedOrRestored && slices.ContainsFunc(records, func(record *pb.PurgeRecord) bool { return !hasErased(session.Erasure, record, fenceIndex) }) {
 			holders.Executors = append(holders.Executors, string(name))
 		}
 	}
@@ -280,7 +281,13 @@ func (v *View) ListPendingPurges() (records []*pb.PurgeRecord, err error) {
 func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesResponse, err error) {
 	defer catchFailure(&err)
 	global, afterIndex := v.getGlobal(), request.GetAfterIndex()
-	response := &pb.ListPurgesResponse{LastIndex: global.PurgeIndex, IsIncomplete: afterIndex < global.PrunedPurgeIndex || afterIndex > global.PurgeIndex}
+	response := &pb.ListPurgesResponse{LastIndex: global.PurgeIndex, FenceIndex: new(global.FenceIndex)}
+	if request.FenceIndex != nil && request.GetFenceIndex() != global.FenceIndex {
+		// after_index may belong to a lost entry, so it says nothing about the purges since the fence.
+		response.IsIncomplete, afterIndex = min(afterIndex, global.FenceIndex) < global.PrunedPurgeIndex, 0
+	} else {
+		response.IsIncomplete = afterIndex < global.PrunedPurgeIndex || afterIndex > global.PurgeIndex
+	}
 	if response.IsIncomplete || afterIndex == global.PurgeIndex {
 		return response, nil
 	}

@@ -1,0 +1,111 @@
+package purge
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// stopSurvivor stops the node that DeclareLost continues with, so every later log entry is lost.
+func (f *fixture) stopSurvivor() {
+	// A pin whose release was lost would refuse a purge until its executor returns.
+	testcluster.WaitUntil(f.t, "no generation is pinned", func() bool {
+		mounts, err := f.api.ListOpenMounts(f.t.Context())
+		return err == nil && len(mounts) == 0
+	})
+	f.waitForReplicas()
+	f.Storage[0].Stop()
+}
+
+func (f *fixture) getAppliedIndex() (index uint64) {
+	status, err := f.api.GetClusterStatus(f.t.Context())
+	require.NoError(f.t, err)
+	for _, n := range status.Nodes {
+		index = max(index, n.AppliedIndex)
+	}
+	return index
+}
+
+// extendLog appends entries until the log has reached index.
+func (f *fixture) extendLog(index uint64) {
+	for range int(index) - int(f.getAppliedIndex()) {
+		f.Create("padding-"+f.newRandomText(16), "")
+	}
+}
+
+func TestPurgeAfterAnOverrideIgnoresTheErasedIndexOfTheLostLog(t *testing.T) {
+	f := startFixture(t, testcluster.Config{})
+	first, second := f.Executors[0], f.Executors[1]
+	marker, content := f.newSecret()
+	f.Create("ws", "")
+	f.Create("other", "")
+	f.commitFiles(second, "ws", "", map[string]string{"secret": content})
+	f.requireFiles(second, "ws", map[string]string{"secret": content})
+	f.stopSurvivor()
+	f.extendLog(f.getAppliedIndex() + 200)
+	f.runPurge("delete", "other", "--purge")
+	f.waitForRemaining([]string{"storage storage-0"}, "delete", "other", "--purge")
+	lostIndex := f.getAppliedIndex()
+	second.Stop()
+	f.DeclareLost()
+
+	before := fmt.Sprint("--before=", f.commitFiles(first, "ws", "", map[string]string{"secret": ""}))
+	f.runPurge("purge", "ws", before)
+	f.waitForRemaining([]string{"executor executor-1"}, "purge", "ws", before)
+	f.extendLog(lostIndex)
+	f.runPurge("delete", "other", "--purge")
+	f.waitForRemaining([]string{"executor executor-1"}, "delete", "other", "--purge")
+	requireFound(t, findMarkers(t, []*node{second}, marker)[marker], "segment")
+
+	second.Restart()
+	f.waitForRemaining(nil, "purge", "ws", before)
+	require.Empty(t, findMarkers(t, []*node{f.Storage[0], first, second}, marker))
+}
+
+func TestPurgeAfterAnOverrideErasesLostGenerations(t *testing.T) {
+	f := startFixture(t, testcluster.Config{})
+	first, second := f.Executors[0], f.Executors[1]
+	marker, content := f.newSecret()
+	f.Create("ws", "")
+	f.Create("unrelated", "")
+	unrelatedMarker, unrelatedContent := f.newSecret()
+	f.commitFiles(first, "unrelated", "", map[string]string{"file": unrelatedContent})
+	f.requireFiles(first, "unrelated", map[string]string{"file": unrelatedContent})
+	f.commitFiles(first, "ws", "", map[string]string{"secret": content, "kept": "kept"})
+	f.stopSurvivor()
+	for index := range 3 {
+		f.commitFiles(first, "ws", "", map[string]string{"lost": fmt.Sprint(index)})
+	}
+	f.requireFiles(second, "ws", map[string]string{"secret": content})
+	f.extendLog(f.getAppliedIndex() + 200)
+	lost := f.Mount(first, "ws", client.MountOptions{})
+	f.DeclareLost()
+
+	head := f.commitFiles(first, "ws", "", map[string]string{"secret": ""})
+	require.Less(t, head, lost.Generation)
+	current := f.Mount(second, "ws", client.MountOptions{}) // It pins an older generation number than the cache's newest.
+	before := fmt.Sprint("--before=", head)
+	f.runPurge("purge", "ws", before)
+	f.waitForRemaining([]string{"executor executor-0", "executor executor-1"}, "purge", "ws", before)
+	// An executor that has finished a later purge has begun this one.
+	f.Create("later", "")
+	f.runPurge("delete", "later", "--purge")
+	f.waitForRemaining(nil, "delete", "later", "--purge")
+	mounts, err := first.Client.ListMounts(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, mounts[0].Problem, "expired")
+	f.unmount(second, current)
+	f.waitForRemaining([]string{"executor executor-0"}, "purge", "ws", before)
+	require.Empty(t, findMarkers(t, []*node{second}, marker))
+
+	f.unmount(first, lost)
+	f.waitForRemaining(nil, "purge", "ws", before)
+	require.Empty(t, findMarkers(t, []*node{f.Storage[0], first, second}, marker))
+	f.requireFiles(first, "ws", map[string]string{"kept": "kept"})
+	// After a loss, a cache may have the last copy of a file.
+	requireFound(t, findMarkers(t, []*node{first}, unrelatedMarker)[unrelatedMarker], "segment")
+}
