@@ -43,6 +43,8 @@ func measureRequests(next connect.UnaryFunc) connect.UnaryFunc {
 		method, duration, level := path.Base(request.Spec().Procedure), time.Since(start), slog.LevelDebug
 		if poll, isPoll := request.Any().(*pb.GetNodeStatusRequest); isPoll && poll.GetKnownLeaderId() != 0 {
 			method = "LongPollLeader" // Its duration is no latency.
+		} else if poll.GetKnownMembershipIndex() != 0 {
+			method = "LongPollMembership"
 		}
 		requestDuration.WithLabelValues(method).Observe(duration.Seconds())
 		if apierror.HasCode(err, apierror.Internal) || apierror.HasCode(err, apierror.NoSpace) {

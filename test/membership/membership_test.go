@@ -112,6 +112,19 @@ func TestExecutorKeepsTheMembershipInItsDataDirectory(t *testing.T) {
 	f.waitForMembers(executor, f.Storage[3:])
 }
 
+func TestIdleExecutorsFollowAQuickReplacementOfEveryNode(t *testing.T) {
+	// The lease is so long that no renewal shows the change.
+	f := startFixture(t, testcluster.Config{ExecutorCount: 3, StorageFlags: []string{"--lease-ttl=1h"}})
+	for _, founder := range f.Storage[:3] {
+		joiner, _ := f.addNode()
+		f.changeMembership(joiner, "remove", founder.Name)
+		founder.Stop()
+	}
+	for _, executor := range f.Executors {
+		f.waitForMembers(executor, f.Storage[3:])
+	}
+}
+
 func TestRemovedNodeCannotMisleadANewExecutor(t *testing.T) {
 	f := startFixture(t, testcluster.Config{})
 	removed, executor := f.Storage[0], f.Executors[1]

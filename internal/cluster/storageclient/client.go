@@ -19,6 +19,7 @@ import (
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/health"
 	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/platform/retry"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -26,8 +27,9 @@ import (
 
 const (
 	// outageTimeout ends a call whose context has no deadline, once storage has been unavailable that long.
-	outageTimeout   = 10 * time.Second
-	refreshInterval = 30 * time.Second
+	outageTimeout = 10 * time.Second
+	// MembershipPollPeriod is how long a node delays its answer to a poll while the membership is unchanged.
+	MembershipPollPeriod = 5 * time.Second
 	// A retry adds to a busy node's load, so it waits busyDelayFactor times as long as one during an election.
 	busyDelayFactor = 32
 	maxBusyDelay    = 4 * time.Second
@@ -130,16 +132,36 @@ func (c *Client) listNodes() []*node {
 // GetHealth returns the tracker that receives the leader's reports.
 func (c *Client) GetHealth() *health.Tracker { return c.health }
 
-// Run keeps the membership and the log clock current until ctx ends.
+// Run keeps the membership and the log clock current until ctx ends. One long poll is always outstanding,
+// because an operator can replace every node that the client knows within a second.
 func (c *Client) Run(ctx context.Context) error {
 	for {
-		if err := c.Refresh(ctx); err != nil && ctx.Err() == nil {
+		start, delay := time.Now(), minPollInterval
+		status, err := c.pollMembership(ctx)
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot refresh the storage membership", "error", err)
 		}
-		if sleep(ctx, refreshInterval/2+rand.N(refreshInterval)) != nil {
+		if status.GetNode().GetSupportedFormatVersion() < format.StateVersion3 { // It failed, or an older build answered at once.
+			delay = max(delay, MembershipPollPeriod-time.Since(start))
+		}
+		if sleep(ctx, delay) != nil {
 			return nil //nolint:nilerr // Cancellation is the normal end.
 		}
 	}
+}
+
+// pollMembership is Refresh, but waits for a change of a confirmed membership.
+func (c *Client) pollMembership(ctx context.Context) (*pb.GetNodeStatusResponse, error) {
+	c.mutex.Lock()
+	membershipIndex, fenceIndex := c.confirmedIndex, c.fenceIndex
+	c.mutex.Unlock()
+	var options readOptions
+	if membershipIndex != 0 {
+		options.hedgeDelay = MembershipPollPeriod + maxPollInterval
+	}
+	return readWithOptions(ctx, c, options, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
+		return requireLeader(c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{KnownMembershipIndex: membershipIndex, KnownFenceIndex: fenceIndex}))
+	})
 }
 
 // Refresh reads the membership, the leader and the log clock from a node that knows a leader.
@@ -148,8 +170,10 @@ func (c *Client) Refresh(ctx context.Context) error {
 	return err
 }
 
-func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageServiceClient, knownLeaderID uint64) (*pb.GetNodeStatusResponse, error) {
-	status, err := api.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{KnownLeaderId: knownLeaderID, KnownRevocationIndex: new(c.revocations.index.Load())})
+// getNodeStatus sets the request's known_revocation_index.
+func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageServiceClient, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+	request.KnownRevocationIndex = new(c.revocations.index.Load())
+	status, err := api.GetNodeStatus(ctx, request)
 	if err != nil {
 		return nil, err
 	}

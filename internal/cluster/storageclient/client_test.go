@@ -137,7 +137,7 @@ func TestSlowLeaderCausesOneLongPollPerFollower(t *testing.T) {
 		return &pb.Result{}, nil
 	})
 	// Refresh hedges, and a hedge that arrived late would count as a poll.
-	_, err := cluster.client.getNodeStatus(t.Context(), cluster.client.nodes[0].api, 0)
+	_, err := cluster.client.getNodeStatus(t.Context(), cluster.client.nodes[0].api, &pb.GetNodeStatusRequest{})
 	require.NoError(t, err)
 	pollCount, start := cluster.pollCount.Load(), time.Now()
 	_, err = cluster.client.Submit(t.Context(), &pb.Command{})

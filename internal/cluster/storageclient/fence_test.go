@@ -26,7 +26,7 @@ func TestStatusAfterAFenceReplacesOneOfTheLostHistory(t *testing.T) {
 	receiveStatus := func(leaderID, term, index, fenceIndex uint64, members []*pb.Member) {
 		_, err := client.getNodeStatus(t.Context(), fixedStatusAPI{status: &pb.GetNodeStatusResponse{
 			LeaderId: leaderID, Term: term, MembershipIndex: index, FenceIndex: fenceIndex, Membership: &pb.Membership{Members: members},
-		}}, 0)
+		}}, &pb.GetNodeStatusRequest{})
 		require.NoError(t, err)
 	}
 	receiveStatus(3, 9, 500, 0, members)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
@@ -186,7 +187,7 @@ func (c *Client) pollLeader(ctx context.Context, excluded *node, interval time.D
 		// Cancelling the poll with its call would close a pooled connection.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 		defer cancel()
-		_, _ = c.getNodeStatus(ctx, target.api, knownID) // The next poll asks another node.
+		_, _ = c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{KnownLeaderId: knownID}) // The next poll asks another node.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		latency := time.Since(start)

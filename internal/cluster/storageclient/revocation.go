@@ -91,7 +91,10 @@ func (c *Client) refreshDenylist(ctx context.Context) {
 
 // getCurrentStatus fails on a node that is cut off from the leader.
 func (c *Client) getCurrentStatus(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
-	status, err := c.getNodeStatus(ctx, api, 0)
+	return requireLeader(c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{}))
+}
+
+func requireLeader(status *pb.GetNodeStatusResponse, err error) (*pb.GetNodeStatusResponse, error) {
 	if err == nil && status.GetLeaderId() == 0 {
 		err = apierror.New(apierror.Unavailable, "storage node %q knows no leader", status.GetNode().GetName())
 	}

@@ -26,7 +26,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*pb.ClusterStatus, error
 			group.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 				defer cancel()
-				responses[index], _ = c.getNodeStatus(ctx, target.api, 0) // A failure is reported as unreachable.
+				responses[index], _ = c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{}) // A failure is reported as unreachable.
 			})
 		}
 		group.Wait()

@@ -22,7 +22,7 @@ func (c *Client) QueryActive(ctx context.Context, version format.StateVersion) (
 		return true, nil
 	}
 	_, err := CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
-		return c.getNodeStatus(ctx, api, 0)
+		return c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{})
 	})
 	return c.IsActive(version), err
 }

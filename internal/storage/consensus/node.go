@@ -156,10 +156,10 @@ type Node struct {
 	loadedLastIndex uint64
 }
 
-// appliedVersion is the visible state's position. superseded is closed when the state advances.
+// appliedVersion is the visible state's position. superseded is closed when the state advances, and reconfigured when its configuration does.
 type appliedVersion struct {
 	*pb.AppliedState
-	superseded chan struct{}
+	superseded, reconfigured chan struct{}
 }
 
 // statusVersion is the core's latest status. superseded is closed when that changes.
@@ -385,6 +385,16 @@ func (n *Node) publishStatus(status replica.Status) {
 func (n *Node) WaitForOtherLeader(ctx context.Context, leaderID uint64) error {
 	for status := n.status.Load(); status.LeaderID == 0 || status.LeaderID == leaderID; status = n.status.Load() {
 		if _, err := receive(ctx, n, status.superseded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WaitForConfiguration returns once the node has applied a change of the membership after the entry at index.
+func (n *Node) WaitForConfiguration(ctx context.Context, index uint64) error {
+	for applied := n.applied.Load(); applied.GetConfiguration().GetPosition().GetIndex() <= index; applied = n.applied.Load() {
+		if _, err := receive(ctx, n, applied.reconfigured); err != nil {
 			return err
 		}
 	}

@@ -131,8 +131,17 @@ func (n *Node) drawCheckpointOffset() int {
 }
 
 func (n *Node) publishApplied(applied *pb.AppliedState) {
-	if previous := n.applied.Swap(&appliedVersion{applied, make(chan struct{})}); previous != nil {
+	previous, next := n.applied.Load(), &appliedVersion{AppliedState: applied, superseded: make(chan struct{})}
+	if previous != nil && previous.GetConfiguration().GetPosition().GetIndex() == applied.GetConfiguration().GetPosition().GetIndex() {
+		next.reconfigured = previous.reconfigured
+	} else {
+		next.reconfigured = make(chan struct{})
+	}
+	if n.applied.Store(next); previous != nil {
 		close(previous.superseded)
+		if previous.reconfigured != next.reconfigured {
+			close(previous.reconfigured)
+		}
 	}
 	appliedIndex.Set(float64(applied.GetPosition().GetIndex()))
 }
