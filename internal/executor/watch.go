@@ -18,13 +18,18 @@ import (
 // errWatchEnded marks the end that the caller chose, which is no failure of the executor.
 var errWatchEnded = errors.New("the watch ended")
 
-// Watch follows the workspace's ID, so it never continues in another workspace of the same name. It outlasts any outage of storage.
+// Watch follows the workspace's ID, so it never continues in another workspace of the same name. It outlasts any outage of storage,
+// but not a loss, after which generation numbers are used again.
 func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *connect.ServerStream[pb.GenerationChanges]) error {
 	path, err := normalizePath(request.GetPath())
 	if err != nil {
 		return err
 	}
 	if err := s.storage.RequireVersion(ctx, format.StateVersion2, "watch"); err != nil {
+		return err
+	}
+	fenceIndex, err := s.storage.QueryFenceIndex(ctx)
+	if err != nil {
 		return err
 	}
 	workspace, err := s.getWorkspace(ctx, request.GetWorkspace())
@@ -39,7 +44,7 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 		afterGeneration = request.GetAfterGeneration()
 	}
 	for {
-		generations, err := s.storage.PollChanges(ctx, workspace.GetId(), afterGeneration)
+		generations, err := s.storage.PollChanges(ctx, workspace.GetId(), afterGeneration, fenceIndex)
 		if ctx.Err() != nil {
 			return apierror.New(apierror.Unavailable, "%w after generation %d of workspace %q: %w", errWatchEnded, afterGeneration, workspace.GetName(), ctx.Err())
 		} else if err != nil && !apierror.From(err).Code.IsRetryable() {

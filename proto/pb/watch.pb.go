@@ -159,7 +159,9 @@ type PollChangesRequest struct {
 	WorkspaceId     []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	// The last path received of the generation after after_generation, if that was incomplete.
-	AfterPath     []byte `protobuf:"bytes,3,opt,name=after_path,json=afterPath,proto3" json:"after_path,omitempty"`
+	AfterPath []byte `protobuf:"bytes,3,opt,name=after_path,json=afterPath,proto3" json:"after_path,omitempty"`
+	// If set, a higher GlobalRecord.fence_index gives base_expired, because after_generation may be a lost one.
+	FenceIndex    *uint64 `protobuf:"varint,4,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *PollChangesRequest) GetAfterPath() []byte {
 		return x.AfterPath
 	}
 	return nil
+}
+
+func (x *PollChangesRequest) GetFenceIndex() uint64 {
+	if x != nil && x.FenceIndex != nil {
+		return *x.FenceIndex
+	}
+	return 0
 }
 
 type PollChangesResponse struct {
@@ -283,12 +292,15 @@ const file_watch_proto_rawDesc = "" +
 	"\x11GenerationChanges\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x12!\n" +
-	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\"\x81\x01\n" +
+	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\"\xb7\x01\n" +
 	"\x12PollChangesRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12\x1d\n" +
 	"\n" +
-	"after_path\x18\x03 \x01(\fR\tafterPath\"z\n" +
+	"after_path\x18\x03 \x01(\fR\tafterPath\x12$\n" +
+	"\vfence_index\x18\x04 \x01(\x04H\x00R\n" +
+	"fenceIndex\x88\x01\x01B\x0e\n" +
+	"\f_fence_index\"z\n" +
 	"\x13PollChangesResponse\x12>\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x1c.snapws.v1.GenerationChangesR\vgenerations\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncompleteB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
@@ -332,6 +344,7 @@ func file_watch_proto_init() {
 	}
 	file_common_proto_init()
 	file_watch_proto_msgTypes[0].OneofWrappers = []any{}
+	file_watch_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

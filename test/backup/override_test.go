@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"context"
+	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -101,4 +103,37 @@ func TestLostPacksBlockNoProcedure(t *testing.T) {
 		require.NoError(t, err)
 		return len(createBackup(t, cluster, later).LostPacks) == 0
 	})
+}
+
+func TestWatchEndsAtAnOverride(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1})
+	executor := cluster.Executors[0].Client
+	cluster.Create("ws", "")
+	cluster.Storage[0].Restart() // It has caught up, so its log has the workspace.
+	cluster.Storage[0].Kill()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	startWatch := func() func() (client.WatchEvent, error, bool) {
+		next, stop := iter.Pull2(executor.Watch(ctx, "ws", client.WatchOptions{After: new(uint64(1))}))
+		t.Cleanup(stop)
+		return next
+	}
+	commitContent := func(content string) {
+		_, err := commitFile(ctx, executor, "ws", "file", []byte(content))
+		require.NoError(t, err)
+	}
+	commitContent("lost")
+	next := startWatch()
+	_, err, _ := next()
+	require.NoError(t, err)
+	cluster.DeclareLost()
+
+	commitContent("replaces the lost generation")
+	commitContent("later")
+	_, err, _ = next()
+	require.ErrorIs(t, err, client.ErrBaseExpired)
+	event, err, _ := startWatch()()
+	require.NoError(t, err)
+	require.EqualValues(t, 2, event.Generation)
 }

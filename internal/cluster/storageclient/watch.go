@@ -17,11 +17,12 @@ const (
 )
 
 // PollChanges returns some of the generations after afterGeneration, or none after ChangePollPeriod. It needs format version 2.
+// It fails with base_expired if storage has recovered from a loss since QueryFenceIndex returned fenceIndex.
 // Concurrent calls with the same arguments share one request and its result, which they must not modify.
-func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGeneration uint64) ([]*pb.GenerationChanges, error) {
-	results := c.changePolls.DoChan(fmt.Sprintf("%x/%d", workspaceID, afterGeneration), func() (any, error) {
+func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGeneration, fenceIndex uint64) ([]*pb.GenerationChanges, error) {
+	results := c.changePolls.DoChan(fmt.Sprintf("%x/%d/%d", workspaceID, afterGeneration, fenceIndex), func() (any, error) {
 		// The request outlives its first caller by one poll, or one outage timeout, at most.
-		return c.readChanges(context.WithoutCancel(ctx), &pb.PollChangesRequest{WorkspaceId: workspaceID, AfterGeneration: afterGeneration})
+		return c.readChanges(context.WithoutCancel(ctx), &pb.PollChangesRequest{WorkspaceId: workspaceID, AfterGeneration: afterGeneration, FenceIndex: &fenceIndex})
 	})
 	select {
 	case result := <-results:
@@ -29,6 +30,12 @@ func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGener
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// QueryFenceIndex returns the leader's GlobalRecord.fence_index.
+func (c *Client) QueryFenceIndex(ctx context.Context) (uint64, error) {
+	status, err := c.queryLeaderStatus(ctx)
+	return status.GetFenceIndex(), err
 }
 
 // readChanges joins the pages of a generation that exceeds one.

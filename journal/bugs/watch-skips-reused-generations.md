@@ -1,0 +1,8 @@
+# `watch` skipped the generations that replaced lost ones
+
+- **Found by:** an independent tester (a model), as a lead.
+- **Symptom:** A `watch` that had printed generation 6 ran through `declare-lost`. It printed nothing for the new generations 3 to 6, and went on with 7.
+- **Cause:** Its only position is a generation number, and an override uses those again.
+- **Fix:** A watch reads the fence index first, and each poll names it. A higher one ends the watch with `base_expired`.
+- **Cost:** One more request at the start. An override ends every watch, also if it lost nothing. A new `watch --after N` cannot tell that its caller saw a lost generation N.
+- **Test:** `TestWatchEndsAtAnOverride` in `test/backup`.
