@@ -1,3 +1,4 @@
+import contextlib
 import json
 import os
 import subprocess
@@ -9,19 +10,43 @@ import pytest
 
 import snapws
 
+REPOSITORY_ROOT = Path(__file__).parents[3]
+PREVIOUS_RELEASE = "9f07e9e"
 
-@pytest.fixture(scope="session")
-def socket(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+
+@contextlib.contextmanager
+def start_cluster(binary: str, directory: Path) -> Iterator[str]:
     """Start a real cluster, with a socket path that is too long for sockaddr_un."""
-    directory = tmp_path_factory.mktemp("cluster")
-    binary = os.environ.get("SNAPWS_TEST_BINARY")
-    if not binary:
-        binary = str(directory / "snapws")
-        subprocess.run(["go", "build", "-o", binary, "./cmd/snapws"], cwd=Path(__file__).parents[3], check=True)
     flags = ["--dir", str(directory / ("long" * 30)), "--json"]
     output = subprocess.check_output([binary, "dev", "up", "--storage=3", "--executors=1", "--detach", *flags])
     yield json.loads(output)["socket"]
     subprocess.run([binary, "dev", "down", *flags], check=True)
+
+
+@pytest.fixture(scope="session")
+def socket(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    directory = tmp_path_factory.mktemp("cluster")
+    binary = os.environ.get("SNAPWS_TEST_BINARY")
+    if not binary:
+        binary = str(directory / "snapws")
+        subprocess.run(["go", "build", "-o", binary, "./cmd/snapws"], cwd=REPOSITORY_ROOT, check=True)
+    with start_cluster(binary, directory) as path:
+        yield path
+
+
+@pytest.fixture
+def previous_client(tmp_path: Path) -> Iterator[snapws.Client]:
+    """Return a client of a cluster of the previous release, which is built from the Git history."""
+    source = tmp_path / "source"
+    source.mkdir()
+    archive = subprocess.check_output(["git", "archive", PREVIOUS_RELEASE], cwd=REPOSITORY_ROOT)
+    subprocess.run(["tar", "-x"], input=archive, cwd=source, check=True)
+    subprocess.run(["go", "build", "-buildvcs=false", "-trimpath", "./cmd/snapws"], cwd=source, check=True)
+    with start_cluster(str(source / "snapws"), tmp_path) as path:
+        client = snapws.Client(path, timeout=120)
+        yield client
+        for mount in client.list_mounts():
+            client.unmount(mount.path, discard=True)
 
 
 @pytest.fixture

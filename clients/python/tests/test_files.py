@@ -5,7 +5,6 @@ import random
 import pytest
 
 import snapws
-from snapws import _files, _watch
 
 
 def test_files_without_a_mount(client: snapws.Client, workspace: str) -> None:
@@ -72,10 +71,3 @@ def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socke
         next(client.watch(workspace, after=0, workspace_id=workspace_id))
     with pytest.raises(snapws.NotFoundError):
         asyncio.run(get_first_event())
-
-
-def test_requests_without_a_workspace_id_omit_its_field() -> None:
-    """The previous release's executor refuses a request with an unknown field, even an empty one."""
-    put_call = next(_files.put("notes", "file", b"", base_generation=1))
-    assert "workspaceId" not in put_call.message["put"]
-    assert "workspaceId" not in _watch.build_call("notes", None, "", "").message

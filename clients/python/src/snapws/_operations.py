@@ -375,7 +375,6 @@ def commit(
         "requireUnchanged": _encode_paths(require_unchanged),
         "requireHead": require_head,
         "allowOpenFiles": allow_open_files,
-        "acceptTornFiles": accept_torn_files,
         "toFork": to_fork,
         "reservationId": reservation.reservation_id if reservation else "",
         "provisional": provisional,
@@ -383,6 +382,9 @@ def commit(
         "requestKey": request_id,
         "acknowledgementId": os.urandom(16).hex(),
     }
+    # An executor of the previous release refuses these two fields, even with their default values.
+    if accept_torn_files:
+        request["acceptTornFiles"] = True
     if replayed_changes != "refuse":
         request["replayedChanges"] = f"REPLAYED_CHANGES_{replayed_changes.upper()}"
     if paths is not None:
