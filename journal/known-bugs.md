@@ -198,13 +198,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Keep the earlier mode in an attribute of the directory.
 - **Test:** None yet.
 
-### 32. [The first repeat of `mount --request-id` is `busy`](bugs/keyed-mount-waits-for-a-commit.md)
-
-- **Trigger:** A commit of that mount is waiting for storage.
-- **Cause:** The repeat takes the mount's lock, to [protect it from a late cancellation](bugs/late-cancellation-removed-a-replayed-mount.md).
-- **Suggested fix:** Decide between the repeat and the cancellation without that lock.
-- **Test:** None yet.
-
 ## Limits of fixes
 
 The fixed bugs' files name what each fix does not cover. These cases are known only from the code, or are beyond the fault model:
@@ -216,6 +209,8 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
+- After `declare-lost`, no purge reaches [the cached content of a workspace whose creation was lost](bugs/purge-trusted-indexes-of-a-lost-log.md), and a new `watch --after N` [cannot tell that N was lost](bugs/watch-skips-reused-generations.md).
+- An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
 - A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
@@ -232,14 +227,14 @@ Mounts:
 - A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined.
 - Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
+- On a copy on Btrfs, uncommitted Git objects vanished in three power losses despite `core.fsync=all`. 18 controls outside a mount kept them.
 - An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
-- `log --path` refuses `d/`, `./d` and `.`, which `ls` accepts. `create --from-tar` keeps an earlier file when a later member of its name is a FIFO.
-  `examples/shell/agent-loop.sh` deletes the workspace's other merge rules.
+- The unmount at the end of a Python `with` block can raise after a successful commit. Kept copies whose unmount had timed out once kept their TTL.
 
 Storage and operations:
 
@@ -248,7 +243,6 @@ Storage and operations:
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
-- An idle executor once did not learn of three replacements within 8 s. An executor's erased index may be reused after an override.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.
