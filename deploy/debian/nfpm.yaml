@@ -20,6 +20,7 @@ contents:
   - { src: completions/snapws.zsh, dst: /usr/share/zsh/vendor-completions/_snapws }
   - { src: completions/snapws.fish, dst: /usr/share/fish/vendor_completions.d/snapws.fish }
   - { src: docs, dst: /usr/share/doc/snapws/docs, type: tree }
+  - { src: journal, dst: /usr/share/doc/snapws/journal, type: tree }
   - { src: monitoring, dst: /usr/share/snapws/monitoring, type: tree }
   - { src: "*.md", dst: /usr/share/doc/snapws/ }
   - { src: LICENSE, dst: /usr/share/doc/snapws/copyright }
