@@ -217,3 +217,24 @@ func TestCheckpointResumesATornFileThatEqualsItsBase(t *testing.T) {
 		}
 	}
 }
+
+// The copy-up of a file whose time was set before must not set that time again.
+func TestResumedTornFileKeepsItsModificationTime(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	path := ""
+	for _, step := range [][2]string{{"base", "yes | head -c 4096 >block"}, {"run", "echo saved >block"}} {
+		path = f.mountOnDisk(step[0])
+		f.runScript(path, step[1])
+		_, err := f.commit(path)
+		require.NoError(t, err)
+	}
+	f.runScript(path, "yes | head -c 4096 >block; touch -d @1000000000 block; sync -f .")
+	f.cutPower()
+	f.reboot()
+	checkpoint, err := f.executor.Client.Checkpoint(t.Context(), path, client.CheckpointOptions{})
+	require.NoError(t, err)
+	path = f.Mount(f.executor, "ws", client.MountOptions{Checkpoint: checkpoint.ID}).Path
+	require.Equal(t, "1000000000\n", f.runScript(path, "stat -c %Y block"))
+	_, err = f.commit(path)
+	require.ErrorContains(t, err, `"block" may be incomplete`)
+}
