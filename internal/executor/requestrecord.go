@@ -27,8 +27,7 @@ func (s *service) recoverRequests(ctx context.Context, m *mount) error {
 }
 
 func (s *service) adoptRecords(m *mount) error {
-	// This call opens nothing, so a mount without attributes costs no more.
-	if length, _ := unix.Llistxattr(m.directory, nil); length <= 0 {
+	if !requestrecord.HasAttributes(m.directory) {
 		return nil
 	}
 	root, err := unix.Open(m.directory, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)

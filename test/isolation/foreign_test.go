@@ -70,3 +70,23 @@ func TestLinkInsideAMountIsNotFollowed(t *testing.T) {
 		f.runScript(script)
 	})
 }
+
+func TestLinkInsideAnotherExecutorsMountIsNotFollowed(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newFixture(t, testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 2, Backend: backend}))
+		f.runScript(`mkdir -p private empty source/d; touch private/file; ln -s $TOP/private source/d/output; ln -s $TOP/empty source/deps
+			snapws create $WS --from source
+			call_second() { SNAPWS_SOCKET=` + f.Executors[1].Socket + ` snapws "$@"; }
+			expect_refusal() { snapws --json "$@" | grep 'symbolic link inside the mount'; }
+			call_second mount $WS run; call_second mount $WS read-only --read-only; call_second mount $WS rebased; ln -s run alias
+			touch run/new; call_second --json commit run | fails grep 'attributes'; call_second rebase rebased
+			cp -a run/. rebased
+			for root in run read-only rebased alias; do
+				expect_refusal create new --from $root/d/output
+				expect_refusal mount $WS $root/deps
+				expect_refusal mount $WS third --mount-socket $root/deps/socket
+			done
+			snapws --json create plain --from alias | fails grep 'attributes'
+			cp -a run backup; snapws create copied --from backup/d/output`)
+	})
+}

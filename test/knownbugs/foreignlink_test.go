@@ -8,21 +8,24 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestImportFollowsALinkInAnotherExecutorsMount(t *testing.T) {
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy, ExecutorCount: 2})
-	f.Create("ws", "")
-	outside := f.NewDirectory()
+func TestImportFollowsALinkInABindMountOfASubdirectory(t *testing.T) {
+	testcluster.RequirePrivilege(t)
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.createWorkspace("ws", map[string]string{"build/file": ""})
+	outside, bound, subdirectory := f.NewDirectory(), f.NewDirectory(), filepath.Join(f.mountWorkspace("ws"), "build")
 	f.writeFile(outside, "private", "content")
-	link := filepath.Join(f.Mount(f.Executors[1], "ws", client.MountOptions{}).Path, "output")
-	require.NoError(t, os.Symlink(outside, link))
+	require.NoError(t, os.Symlink(outside, filepath.Join(subdirectory, "output")))
+	require.NoError(t, unix.Mount(subdirectory, bound, "", unix.MS_BIND, ""))
+	defer func() { require.NoError(t, unix.Unmount(bound, unix.MNT_DETACH)) }()
 	expectedfailure.Run(t, "link-in-another-executors-mount", `^the import followed the link`, func() error {
-		if _, err := f.client.Create(t.Context(), "copy", client.CreateOptions{From: link}); errors.Is(err, client.ErrInvalidArgument) {
+		if _, err := f.client.Create(t.Context(), "copy", client.CreateOptions{From: filepath.Join(bound, "output")}); errors.Is(err, client.ErrInvalidArgument) {
 			return nil
 		} else if err != nil {
 			return err

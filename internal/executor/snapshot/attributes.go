@@ -28,7 +28,7 @@ func ClearInheritance(directory int) error {
 // unsavedAttributes says which kinds of attributes a file or directory has that no snapshot holds.
 type unsavedAttributes struct{ hasACL, hasExtended bool }
 
-// readUnsavedAttributes ignores what the kernel itself maintains: the labels of security modules, and overlayfs's state in an upper directory.
+// readUnsavedAttributes ignores a mount's root mark, and what the kernel itself maintains: the labels of security modules, and overlayfs's state in an upper directory.
 func readUnsavedAttributes(descriptor int, isUpper bool) (attributes unsavedAttributes, err error) {
 	const maxListBytes = 64 << 10
 	var smallBuffer [512]byte
@@ -50,7 +50,7 @@ func readUnsavedAttributes(descriptor int, isUpper bool) (attributes unsavedAttr
 		switch {
 		case name == accessACL, name == defaultACL, name == "system.nfs4_acl":
 			attributes.hasACL = true
-		case name == "", isUpper && strings.HasPrefix(name, "trusted.overlay."):
+		case name == "", isRootMark(name), isUpper && strings.HasPrefix(name, "trusted.overlay."):
 		case name == "security.capability", !strings.HasPrefix(name, "security."):
 			attributes.hasExtended = true
 		}

@@ -112,7 +112,13 @@ func (w *pathWalker) checkLink(name string) error {
 		}
 		directories[depth] = PathDirectory{"/" + strings.Join(w.names[:depth], "/"), FileID{stat.Dev, stat.Ino}}
 	}
-	if directory := w.findMount(directories); directory != "" {
+	directory := w.findMount(directories)
+	if directory == "" { // The mount may be another executor's.
+		if depth := slices.IndexFunc(w.descriptors, hasRootMark); depth >= 0 {
+			directory = directories[depth].Path
+		}
+	}
+	if directory != "" {
 		return apierror.New(apierror.InvalidArgument, "%q is a symbolic link inside the mount at %q, whose run chooses its target: name the target instead",
 			filepath.Join(w.getPath(), name), directory)
 	}

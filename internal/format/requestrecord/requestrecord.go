@@ -6,6 +6,7 @@
 package requestrecord
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -63,6 +64,16 @@ func Write(request *pb.CommitRequest) error {
 		return nil
 	}
 	return setAttribute(&pb.CommitRequest{})
+}
+
+// HasAttributes reports whether directory may have an attribute of this package. It opens nothing, and needs no permission on directory.
+func HasAttributes(directory string) bool {
+	buffer := make([]byte, 512)
+	length, err := unix.Llistxattr(directory, buffer)
+	if errors.Is(err, unix.ERANGE) {
+		return true // The caller reads the whole list.
+	}
+	return err == nil && bytes.Contains(buffer[:length], []byte("user.snapws."))
 }
 
 // Read returns the records of an open directory by name. It takes one that it cannot decode for an empty one.

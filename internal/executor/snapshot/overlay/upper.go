@@ -42,10 +42,23 @@ func createUpper(parent int, spec snapshot.Spec) error {
 			return os.NewSyscallError("create the "+name+" directory", err)
 		}
 		if name == "upper" {
-			return os.NewSyscallError("set the owner of the upper directory", unix.Fchownat(parent, name, int(spec.UID), int(spec.GID), 0))
+			return initializeUpper(parent, spec)
 		}
 	}
 	return nil
+}
+
+// initializeUpper sets the owner and the mark that the overlay's root shows.
+func initializeUpper(parent int, spec snapshot.Spec) error {
+	upper, err := unix.Openat(parent, "upper", unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open the upper directory", err)
+	}
+	defer unix.Close(upper)
+	if err := unix.Fchown(upper, int(spec.UID), int(spec.GID)); err != nil {
+		return os.NewSyscallError("set the owner of the upper directory", err)
+	}
+	return snapshot.MarkMountRoot(upper)
 }
 
 // reopenVolume returns nil for a mount without a size limit.

@@ -117,7 +117,7 @@ func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 		err = unix.EPERM // Another user swapped the directory.
 	}
 	if err == nil {
-		err = errors.Join(snapshot.ClearInheritance(m.root), unix.Fchown(m.root, -1, os.Getegid()))
+		err = errors.Join(snapshot.ClearInheritance(m.root), snapshot.MarkMountRoot(m.root), unix.Fchown(m.root, -1, os.Getegid()))
 	}
 	if err == nil {
 		m.record.Identity, err = snapshot.GetIdentity(m.root, "")
