@@ -10,7 +10,7 @@
 and a dead FUSE mount would fail every program that lists the machine's mounts.
 
 For the time before the executor starts, the covered directory has the mode 01000 while it is covered, so every access of a user other than root fails. An unmount restores the mode,
-and a mount that finds this mode without a record resets it to 0700.
+and [so does a mount that finds this mode without a record](mount-point-stays-closed.md).
 
 **Cost.** Two renames for each mount after a reboot, and one `chmod` for each mount; not measured. A shell that was in the directory before the mount gets `EACCES` until it enters it again.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -61,7 +62,7 @@ func TestMountPointDeniesAccessBeforeTheExecutorStarts(t *testing.T) {
 	_, err = f.Executors[1].Client.Mount(t.Context(), "ws", parent+"/abandoned", options)
 	require.NoError(t, err)
 	require.NoError(t, f.Executors[1].Client.Unmount(t.Context(), parent+"/abandoned", client.UnmountOptions{}))
-	require.Equal(t, "abandoned 700\ndiscarded 2750\nrebased 2750\n", f.runScript(parent, "stat --format='%n %a' *"))
+	require.Equal(t, "abandoned 2750\ndiscarded 2750\nrebased 2750\n", f.runScript(parent, "stat --format='%n %a' *"))
 }
 
 func TestUnmountedCopyStaysRemovedAfterAPowerLoss(t *testing.T) {
@@ -79,4 +80,28 @@ func TestUnmountedCopyStaysRemovedAfterAPowerLoss(t *testing.T) {
 			require.Empty(t, f.runScript(f.disk.mountPoint, "find . -maxdepth 1 -name run -o -name '.snapws-*'"))
 		})
 	}
+}
+
+// The second executor has no record of the first one's mount, and the caller may write the directory but not change its mode.
+func TestMountRestoresTheModeOfAnotherUsersMountPoint(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act for another user")
+	}
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	parent := f.NewDirectory()
+	f.runScript(parent, "chmod 755 .; mkdir -m 775 shared; chown 54322:54321 shared")
+	_, err := f.executor.Client.Mount(t.Context(), "ws", parent+"/shared", client.MountOptions{})
+	require.NoError(t, err)
+	f.executor.Kill()
+	require.NoError(t, testcluster.DetachMounts(parent))
+	require.Equal(t, "1000\n", f.runScript(parent, "stat --format=%a shared"))
+	require.NoError(t, os.Chmod(f.Executors[1].Socket, 0o666))
+	require.NoError(t, os.Chmod(filepath.Dir(f.Executors[1].Socket), 0o711))
+	for _, arguments := range []string{"mount ws shared", "unmount shared"} {
+		f.runScript(parent, "SNAPWS_SOCKET="+f.Executors[1].Socket+" setpriv --reuid 54321 --regid 54321 --clear-groups "+f.Binary+" "+arguments)
+	}
+	require.Equal(t, "775\n", f.runScript(parent, "stat --format=%a shared"))
+	length, err := unix.Listxattr(parent+"/shared", nil)
+	require.NoError(t, err)
+	require.Zero(t, length)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -52,12 +53,13 @@ func openDirectoryPath(path string, create bool) (int, error) {
 // Claim creates the directory as the caller, or checks that it is empty and that
 // the caller may cover it. It returns an open descriptor of the directory.
 func (t *Target) Claim(caller Credentials) (directory int, isCreated bool, err error) {
+	t.restoreStoredMode()
 	err = caller.run(func() error {
 		err := unix.Mkdirat(t.Parent, t.Name, 0o700)
 		if isCreated = err == nil; !isCreated && !errors.Is(err, unix.EEXIST) {
 			return err
 		}
-		t.RestoreMode(CoveredDirectory{Mode: 0o700}) // A mount whose record was lost may have left CoveredMode.
+		t.RestoreMode(CoveredDirectory{Mode: 0o700}) // A mount that could not store the mode may have left CoveredMode.
 		if directory, err = openAt(t.Parent, t.Name, directoryFlags, 0); err != nil {
 			return err
 		}
@@ -76,6 +78,32 @@ func (t *Target) Claim(caller Credentials) (directory int, isCreated bool, err e
 // The sticky bit tells it from a mode that a user chose.
 const CoveredMode = unix.S_ISVTX
 
+// coveredModeAttribute holds a directory's mode from before CoveredMode, in octal. Unlike the mount's record, it outlasts the executor's data directory.
+const coveredModeAttribute = "trusted.snapws.mode"
+
+// SetCoveredMode gives mountPoint CoveredMode, and stores its present mode.
+func SetCoveredMode(mountPoint int) {
+	var stat unix.Stat_t
+	if unix.Fstat(mountPoint, &stat) == nil {
+		_ = unix.Fsetxattr(mountPoint, coveredModeAttribute, strconv.AppendUint(nil, uint64(stat.Mode&^unix.S_IFMT), 8), 0) // The mount's record has the mode too.
+	}
+	_ = unix.Fchmod(mountPoint, CoveredMode) // It fails on a read-only file system, where the directory takes no writes.
+}
+
+// restoreStoredMode undoes SetCoveredMode for a mount whose record was lost. Only CAP_SYS_ADMIN can set the attribute, so it needs no caller's permission.
+func (t *Target) restoreStoredMode() {
+	handle, err := openAt(t.Parent, t.Name, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(handle)
+	var text [8]byte
+	length, _ := unix.Getxattr(GetDescriptorPath(handle), coveredModeAttribute, text[:]) // It is -1 after an error.
+	if mode, err := strconv.ParseUint(string(text[:max(length, 0)]), 8, 32); err == nil {
+		restoreMode(handle, CoveredDirectory{Mode: uint32(mode)})
+	}
+}
+
 // CoveredDirectory is a mount point before it got CoveredMode. An Inode of 0 matches any directory.
 type CoveredDirectory struct {
 	Inode uint64 `json:"inode"`
@@ -89,9 +117,14 @@ func (t *Target) RestoreMode(covered CoveredDirectory) {
 		return
 	}
 	defer unix.Close(handle)
+	restoreMode(handle, covered)
+}
+
+func restoreMode(handle int, covered CoveredDirectory) {
 	var stat unix.Stat_t
-	if unix.Fstat(handle, &stat) == nil && stat.Mode&^unix.S_IFMT == CoveredMode && (covered.Inode == 0 || covered.Inode == stat.Ino) {
-		_ = unix.Chmod(GetDescriptorPath(handle), covered.Mode) // The next access reports the mode.
+	isCovered := unix.Fstat(handle, &stat) == nil && stat.Mode&^unix.S_IFMT == CoveredMode && (covered.Inode == 0 || covered.Inode == stat.Ino)
+	if isCovered && unix.Chmod(GetDescriptorPath(handle), covered.Mode) == nil { // The next access reports a failure.
+		_ = unix.Removexattr(GetDescriptorPath(handle), coveredModeAttribute) // One that stays has no effect without CoveredMode.
 	}
 }
 

@@ -109,7 +109,7 @@ func (m *mount) attach(caller snapshot.Credentials, overlay, directory int, sync
 		err = m.moveOnto(overlay, mountPoint, 0)
 	}
 	if err == nil {
-		_ = unix.Fchmod(mountPoint, snapshot.CoveredMode) // It fails on a read-only file system, where the directory takes no writes.
+		snapshot.SetCoveredMode(mountPoint)
 	} else if isCreated {
 		m.target.RemoveDirectory()
 	}
