@@ -29,21 +29,3 @@ func TestCleanRebootRefusesAFileThatOutlivedTheExecutor(t *testing.T) {
 		return nil
 	})
 }
-
-// On a slow machine the background flush can precede the power loss, so the test has several attempts.
-func TestNewCopyCannotCommitASyncedFileAfterAPowerLoss(t *testing.T) {
-	const maxAttemptCount = 10
-	f := newDiskFixture(t, testcluster.Copy, "ext4")
-	expectedfailure.Run(t, "new-copy-cannot-commit-after-a-power-loss", `^base_damaged: .*did not reach the disk`, func() error {
-		for attempt := range maxAttemptCount {
-			path := f.mountOnDisk(fmt.Sprint("run-", attempt))
-			f.runScript(path, fmt.Sprintf("echo work >result-%[1]d; sync result-%[1]d .", attempt))
-			f.cutPower()
-			f.reboot()
-			if _, err := f.commit(path); err != nil {
-				return fmt.Errorf("%w: %w", client.GetCode(err), err)
-			}
-		}
-		return nil
-	})
-}

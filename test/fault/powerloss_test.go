@@ -354,3 +354,22 @@ func TestEditThatAPowerLossToreIsNotCommitted(t *testing.T) {
 		require.NoError(f.t, err)
 	})
 }
+
+// A small copy is flushed file by file, and a large one with its file system.
+func TestNewMountCommitsASyncedFileAfterAPowerLoss(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		for _, fileCount := range []int{3, 300} {
+			head := f.mountHead()
+			f.runScript(head, fmt.Sprintf("for name in $(seq %d); do seq 2000 >kept/$name; done", fileCount))
+			_, err := f.Executors[1].Client.Commit(f.t.Context(), head, client.CommitOptions{})
+			require.NoError(f.t, err)
+			path, name := f.mountOnDisk(fmt.Sprint("run-", fileCount)), fmt.Sprint("result-", fileCount)
+			f.runScript(path, fmt.Sprintf("echo work >%[1]s; sync %[1]s .", name))
+			f.cutPower()
+			f.reboot()
+			_, err = f.commit(path)
+			require.NoError(f.t, err)
+			f.runScript(head, "echo work >"+name+"; diff -r . "+f.mountHead())
+		}
+	})
+}

@@ -228,13 +228,25 @@ func (f *Flusher) useRoot(function func(root int) error) (err error) {
 	return cmp.Or(controlErr, err)
 }
 
-// skipVersion exempts an inode that the backend has written from every flush. The backend calls SyncFileSystem instead.
+// skipVersion exempts an inode that the backend has written from every capture's flush. Populate has its own.
 func (f *Flusher) skipVersion(version fileVersion) {
 	if f != nil {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.flushed[inodeVersion{version.inode, version.changedNanos}] = struct{}{}
 	}
+}
+
+// flushPopulated makes the root and the written inodes durable. A small tree takes no syncfs, which would wait for other programs' writes.
+func (f *Flusher) flushPopulated(written []dirtyInode) error {
+	var err error
+	if len(written) > maxFlushedInodes || !f.syncInodes(written) || f.useRoot(unix.Fsync) != nil {
+		err = f.SyncFileSystem()
+	}
+	if cause := f.dataLoss.Load(); cause != nil { // No run has the mount yet, so the call can be repeated.
+		return apierror.New(apierror.NoSpace, "the disk was full or failed while the mount's files were written (%s)", *cause)
+	}
+	return err
 }
 
 // Flush returns once all that c saw, or a later change of it, is on disk. It must precede any record that c is saved.

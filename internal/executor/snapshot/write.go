@@ -39,6 +39,8 @@ type writer struct {
 	// scanner, if set, learns the hashes of the written files.
 	scanner         *Scanner
 	maxChangedNanos int64
+	// written has the finished entries, or more than maxFlushedInodes of them.
+	written []dirtyInode
 }
 
 // WriteChanges applies spec.Changes to root, an unpublished directory with the content of spec.Base.
@@ -67,14 +69,15 @@ func WriteChanges(ctx context.Context, root int, spec Spec) error {
 
 // Populate writes spec.Base and spec.Changes to the Scanner's directory, which is
 // empty and unpublished, so that the next capture need not hash what it wrote.
-func (s *Scanner) Populate(ctx context.Context, spec Spec) error {
+// The caller calls flush before it publishes the directory: a capture would take a file that a power loss truncated for a change.
+func (s *Scanner) Populate(ctx context.Context, spec Spec) (flush func() error, _ error) {
 	progress.From(ctx).Begin("copy", spec.Base.Tree().TotalBytes())
 	w := writer{spec: spec, scanner: s, needsChown: int(spec.UID) != os.Geteuid() || int(spec.GID) != os.Getegid()}
 	if err := w.writeRoot(ctx, s.Root); err != nil {
-		return err
+		return nil, err
 	}
 	waitForNewerChangeTime(w.maxChangedNanos, s.isMultigrain)
-	return nil
+	return func() error { return s.Flusher.flushPopulated(w.written) }, nil
 }
 
 func (w *writer) writeRoot(ctx context.Context, root int) error {
@@ -197,6 +200,9 @@ func (w *writer) addVersion(version fileVersion, entry manifest.Entry) {
 	w.scanner.Flusher.skipVersion(version)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if len(w.written) <= maxFlushedInodes {
+		w.written = append(w.written, dirtyInode{entry.Path, &node{kind: entry.Kind, version: version, chunks: entry.Chunks}})
+	}
 	if w.maxChangedNanos = max(w.maxChangedNanos, version.changedNanos); entry.Kind == manifest.File {
 		w.scanner.cache[version] = cachedFile{chunks: entry.Chunks}
 	}

@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -44,7 +43,7 @@ type record struct {
 	// Covered is the empty directory that was at the target, if any.
 	Covered  *ownership `json:"covered,omitempty"`
 	Replaces id.Mount   `json:"replaces,omitzero"`
-	// UnsyncedBoot is the kernel's boot ID until the copied files are on disk.
+	// UnsyncedBoot is the kernel's boot ID until the copied files are on disk. Only earlier releases set it.
 	UnsyncedBoot string `json:"unsynced_boot,omitempty"`
 	snapshot.RestartRecord
 }
@@ -65,8 +64,6 @@ type Backend struct {
 	bootID string
 	// keptPath holds the records of the ended mounts whose directories were kept.
 	keptPath string
-	closing  chan struct{}
-	syncs    sync.WaitGroup
 	flushers snapshot.FlushGroup
 }
 
@@ -80,7 +77,7 @@ func Open(directory string) (*Backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Backend{state: state, bootID: bootID, keptPath: filepath.Join(directory, "kept"), closing: make(chan struct{})}
+	b := &Backend{state: state, bootID: bootID, keptPath: filepath.Join(directory, "kept")}
 	for _, mountID := range state.InheritedIDs {
 		if err := b.finishInterruptedPublish(mountID); err != nil {
 			slog.Warn("cannot examine a mount", "mount", mountID, "error", err)
@@ -157,13 +154,12 @@ func (b *Backend) Mount(ctx context.Context, spec snapshot.Spec) (snapshot.Mount
 		target.Close()
 		return nil, err
 	}
-	m := &mount{backend: b, id: spec.ID, target: target, root: -1, record: record{Version: recordVersion, Target: []byte(spec.Target), UnsyncedBoot: b.bootID}}
+	m := &mount{backend: b, id: spec.ID, target: target, root: -1, record: record{Version: recordVersion, Target: []byte(spec.Target)}}
 	m.record.WorkspaceID = spec.Base.WorkspaceID()
 	m.record.Attachment = snapshot.GetAttachment(b.bootID, target.Parent)
 	if err := m.create(ctx, spec); err != nil {
 		return nil, errors.Join(err, m.remove())
 	}
-	m.startSync()
 	return m, nil
 }
 
@@ -185,7 +181,9 @@ func (b *Backend) Recover(ctx context.Context, spec snapshot.Spec) (snapshot.Mou
 		return nil, statedir.NewRecoveryError(spec.Target, err)
 	}
 	spec.Base.MarkRemounted() // A copy never reads from the cache again.
-	m.startSync()
+	if err := m.syncRecoveredCopy(); err != nil {
+		slog.Warn("cannot flush a mount", "mount", m.id, "error", err)
+	}
 	return m, nil
 }
 
@@ -240,8 +238,6 @@ func (b *Backend) RetireSegment(string) {}
 
 // Close implements snapshot.Backend.
 func (b *Backend) Close() error {
-	close(b.closing)
-	b.syncs.Wait()
 	b.flushers.Close()
 	b.state.Close()
 	return nil

@@ -9,47 +9,21 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
-// syncDelay spares the disk the copies of runs that end at once.
-const syncDelay = 3 * time.Second
-
 // CheckIntegrity implements snapshot.Mount.
 func (m *mount) CheckIntegrity() error { return m.flusher.CheckIntegrity() }
 
-// startSync flushes the copy in the background. Until then, a power loss can
-// truncate files that the run never touched, which a capture would take for changes.
-func (m *mount) startSync() {
+// syncRecoveredCopy flushes a copy that an earlier release published before it was on disk.
+func (m *mount) syncRecoveredCopy() error {
 	if m.record.UnsyncedBoot == "" {
-		return
-	}
-	ended := make(chan struct{})
-	m.ended = ended
-	m.backend.syncs.Go(func() {
-		select {
-		case <-ended:
-			return
-		case <-m.backend.closing:
-		case <-time.After(syncDelay):
-		}
-		if err := m.sync(); err != nil {
-			slog.Warn("cannot flush a mount", "mount", m.id, "error", err)
-		}
-	})
-}
-
-func (m *mount) sync() error {
-	err := errors.Join(m.flusher.SyncFileSystem(), m.syncBaseDirectories())
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.target == nil {
 		return nil
-	} else if err != nil {
+	}
+	if err := errors.Join(m.flusher.SyncFileSystem(), m.syncBaseDirectories()); err != nil {
 		return err
 	}
 	m.record.UnsyncedBoot = ""

@@ -35,7 +35,6 @@ type mount struct {
 	root            int
 	scanner         *snapshot.Scanner
 	baseDirectories snapshot.BaseDirectories
-	ended           chan struct{}
 }
 
 func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
@@ -55,20 +54,9 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 	if err := m.populate(ctx, spec); err != nil {
 		return err
 	}
-	// The changes were on disk in the replaced mount or in a checkpoint, so they must be in this one.
-	isDurable := replaced != nil || spec.HasChanges()
-	if isDurable {
-		if err := m.flusher.SyncFileSystem(); err != nil {
-			return err
-		}
-		m.record.UnsyncedBoot = ""
-		if err := errors.Join(m.syncBaseDirectories(), m.backend.writeRecord(m.id, m.record)); err != nil {
-			return err
-		}
-	}
 	if replaced == nil {
-		// Renaming replaces only an empty directory.
-		if err := m.rename(getScratchName(m.id), m.target.Name); err != nil || !isDurable && snapshot.OrdersMetadata(m.root) {
+		// Renaming replaces only an empty directory. Changes were on disk in a checkpoint, so they must be under the target's name.
+		if err := m.rename(getScratchName(m.id), m.target.Name); err != nil || !spec.HasChanges() && snapshot.OrdersMetadata(m.root) {
 			return err
 		}
 		return m.flusher.SyncFileSystem() // Recovery deletes a scratch directory, and the run's fsync may not persist the rename.
@@ -131,7 +119,8 @@ func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 	if spec.BeforeCopy != nil {
 		spec.BeforeCopy(filepath.Join(filepath.Dir(m.target.Path), getScratchName(m.id)))
 	}
-	if err := m.scanner.Populate(ctx, spec); err != nil {
+	flush, err := m.scanner.Populate(ctx, spec)
+	if err != nil {
 		return err
 	}
 	if err := m.saveBaseDirectories(spec); err != nil {
@@ -144,7 +133,10 @@ func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 	if err := owner.apply(m.root); err != nil {
 		return snapshot.NewPathError("set the owner of", m.target.Path, err)
 	}
-	return nil
+	if err := flush(); err != nil {
+		return err
+	}
+	return m.syncBaseDirectories()
 }
 
 func (o ownership) apply(directory int) error {
@@ -414,9 +406,6 @@ func (m *mount) close() {
 	m.flusher.Close()
 	if m.root >= 0 {
 		unix.Close(m.root)
-	}
-	if m.ended != nil {
-		close(m.ended)
 	}
 	m.target.Close()
 	m.target, m.root = nil, -1
