@@ -356,6 +356,7 @@ type InheritedSegment struct {
 }
 
 // InheritSegment returns the workspace whose first load takes the segment. Nothing else may have used the cache yet.
+// It returns zero for a segment that the earlier process completed before its reports reached the Observer, and repeats those.
 func (c *Cache) InheritSegment(inherited InheritedSegment) (id.Workspace, error) {
 	var message pb.SegmentPlan
 	err := proto.Unmarshal(inherited.Plan, &message)
@@ -364,6 +365,13 @@ func (c *Cache) InheritSegment(inherited InheritedSegment) (id.Workspace, error)
 	record := &pb.CacheSegmentRecord{Hashes: message.GetHashes(), Sizes: message.GetSizes()}
 	if err = errors.Join(err, idErr, s.applyRecord(record, c.epoch)); err != nil || len(s.extents) == 0 {
 		return workspaceID, fmt.Errorf("the plan of segment %s is malformed: %w", inherited.ID, cmp.Or(err, chunk.ErrCorrupt))
+	}
+	// Only the last fill is followed by takeStamp, and by a link. The index may list such a segment already.
+	var stat unix.Stat_t
+	if unix.Fstat(int(s.file.Fd()), &stat) == nil && (stat.Mtim.Nano() == stampedTime.Nano() || stat.Nlink > 0) {
+		c.config.Observer.ReportFill(s.id, 0, s.size)
+		c.config.Observer.ReleaseSegment(s.id)
+		return id.Workspace{}, s.file.Close()
 	}
 	isPresent := make([]bool, len(s.extents))
 	for index, e := range s.extents {

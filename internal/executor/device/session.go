@@ -42,6 +42,9 @@ type Session struct {
 	generated  map[ID]*generatedFile
 	lastTicket uint64
 	replies    map[uint64]chan struct{}
+	// sendQueue starts with the request that is being sent. isStalled is set from a sendTimeout until it is empty.
+	sendQueue []queuedRequest
+	isStalled bool
 }
 
 func newSession(client *Client, connection *connection) *Session {
@@ -163,13 +166,6 @@ func (s *Session) handleMiss(miss *pb.DeviceRange) {
 	if err != nil && ctx.Err() == nil {
 		slog.Warn("cannot fetch what a read waits for", "segment", segmentID, "offset", miss.GetOffset(), "error", err)
 		s.sendRequest(&pb.DeviceRequest{Operation: &pb.DeviceRequest_Fail{Fail: miss}})
-	}
-}
-
-// sendRequest ends the session if it fails, because the server would then wait for a range that is present.
-func (s *Session) sendRequest(request *pb.DeviceRequest, descriptors ...int) {
-	if err := s.connection.sendMessage(request, descriptors...); err != nil {
-		_ = s.connection.CloseRead() // receiveEvents notices.
 	}
 }
 

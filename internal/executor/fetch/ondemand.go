@@ -236,6 +236,8 @@ func (f *Fetcher) inheritSegments() error {
 		})
 		if err != nil {
 			return err
+		} else if workspaceID.IsZero() {
+			continue
 		}
 		f.segmentOwners.Store(segment.ID, workspaceID)
 		workspaceIDs = append(workspaceIDs, workspaceID)
