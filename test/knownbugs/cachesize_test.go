@@ -2,7 +2,6 @@ package knownbugs
 
 import (
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -12,11 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestManifestTakesTheCacheBeyondItsSize(t *testing.T) {
+func TestLargeManifestKeepsTheCacheWithinItsSize(t *testing.T) {
 	const cacheSize, linkCount, targetSize = 4_000_000, 1500, 1000
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Overlay, ExecutorFlags: []string{fmt.Sprint("--cache-size=", cacheSize)}})
 	source := f.NewDirectory()
@@ -26,24 +24,30 @@ func TestManifestTakesTheCacheBeyondItsSize(t *testing.T) {
 	}
 	f.Create("links", source)
 	f.createWorkspace("content", map[string]string{"file": generateContent(2, cacheSize*5/6)})
-	f.mountWorkspace("content")
-	expectedfailure.Run(t, "manifest-exceeds-the-cache-size", `^the cache has \d+ bytes`, func() error {
-		if _, err := f.client.Mount(t.Context(), "links", f.NewPath(), client.MountOptions{}); errors.Is(err, client.ErrNoSpace) {
-			return nil
-		} else if err != nil {
-			return err
-		}
+	content := f.mountWorkspace("content")
+	requireWithinLimit := func() {
+		t.Helper()
 		f.executor.Stop() // It writes what it has not yet.
 		var byteCount int64
-		err := filepath.Walk(filepath.Join(f.executor.DataDirectory, "cache"), func(_ string, info fs.FileInfo, err error) error {
+		require.NoError(t, filepath.Walk(filepath.Join(f.executor.DataDirectory, "cache"), func(_ string, info fs.FileInfo, err error) error {
 			if err == nil && info.Mode().IsRegular() {
 				byteCount += info.Size()
 			}
 			return err
-		})
-		if err == nil && byteCount > cacheSize {
-			return fmt.Errorf("the cache has %d bytes, and --cache-size is %d", byteCount, cacheSize)
-		}
-		return err
-	})
+		}))
+		require.LessOrEqual(t, byteCount, int64(cacheSize))
+		f.executor.Restart()
+	}
+	_, err := f.client.Mount(t.Context(), "links", f.NewPath(), client.MountOptions{})
+	require.ErrorIs(t, err, client.ErrNoSpace)
+	listing, err := f.newCommand("ls", "links").Output()
+	require.NoError(t, err, "a read needs no room for the manifest")
+	require.Contains(t, string(listing), fmt.Sprint(linkCount-1))
+	requireWithinLimit()
+
+	require.NoError(t, f.client.Unmount(t.Context(), content, client.UnmountOptions{}))
+	target, err := os.Readlink(filepath.Join(f.mountWorkspace("links"), "0"))
+	require.NoError(t, err)
+	require.Equal(t, targets[:targetSize], target)
+	requireWithinLimit()
 }

@@ -19,7 +19,7 @@ const (
 // anyTime is later than every use, also one recorded before the clock stepped back.
 var anyTime = time.Unix(1<<40, 0)
 
-// getCapacity is the limit less the headroom for manifests and logs, which grow without a reservation.
+// getCapacity is the limit less a headroom, of which manifests may take half. Other logs grow without a reservation.
 func (c *Cache) getCapacity() int64 { return c.config.SizeLimit - min(c.config.SizeLimit/32, 256<<20) }
 
 // GetUsage returns the bytes that the cache has on disk.
@@ -35,10 +35,13 @@ func (c *Cache) getExcess(byteCount int64) int64 {
 }
 
 // tryReserve reserves byteCount bytes if that needs no eviction.
-func (c *Cache) tryReserve(byteCount int64) bool {
+func (c *Cache) tryReserve(byteCount int64) bool { return c.tryReserveWithin(byteCount, 0) }
+
+// tryReserveWithin is tryReserve for a capacity that is larger by maxExcess.
+func (c *Cache) tryReserveWithin(byteCount, maxExcess int64) bool {
 	c.spaceMutex.Lock()
 	defer c.spaceMutex.Unlock()
-	if byteCount > 0 && c.getExcess(byteCount) > 0 {
+	if byteCount > 0 && c.getExcess(byteCount) > maxExcess {
 		return false
 	}
 	c.reserved.Add(byteCount)
@@ -56,6 +59,14 @@ func (c *Cache) reserve(byteCount int64) error {
 		}
 	}
 	return nil
+}
+
+// reserveManifest is reserve, but lets a cache that mounts have filled take small manifests.
+func (c *Cache) reserveManifest(byteCount int64) error {
+	if c.tryReserveWithin(byteCount, (c.config.SizeLimit-c.getCapacity())/2) {
+		return nil
+	}
+	return c.reserve(byteCount)
 }
 
 // Evict frees at least byteCount bytes if it can, for when the disk fills before the

@@ -23,6 +23,9 @@ const (
 type treeChange struct {
 	key, parentKey TreeKey
 	tree, parent   manifest.Tree
+	// records and changeCount are the result of encode, or zero.
+	records     []byte
+	changeCount int
 }
 
 // encode appends the step's records to data, and returns the number of changed entries.
@@ -92,26 +95,51 @@ func (w *Workspace) findNearest(key TreeKey) TreeKey {
 	return nearest
 }
 
-// PutTree caches a manifest that the caller has checked against its digest.
-func (w *Workspace) PutTree(key TreeKey, tree manifest.Tree) {
+// PutTree caches a manifest that the caller has checked against its digest. It evicts unused workspaces if it must, and otherwise fails with no_space.
+func (w *Workspace) PutTree(key TreeKey, tree manifest.Tree) error {
+	w.mutex.RLock()
+	change, isNew := w.newTreeChange(key, tree)
+	w.mutex.RUnlock()
+	if isNew {
+		change.records, change.changeCount = change.encode(nil)
+		byteCount := int64(len(change.records))
+		if err := w.cache.reserveManifest(byteCount); err != nil {
+			return err
+		}
+		defer w.cache.reserved.Add(-byteCount)
+		defer w.FlushManifests()
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.putTree(key, tree)
+	w.putTree(change)
+	return nil
 }
 
-func (w *Workspace) putTree(key TreeKey, tree manifest.Tree) {
-	defer w.touchMember(key)
+// newTreeChange needs the mutex. isNew is false if tree is cached under key.
+func (w *Workspace) newTreeChange(key TreeKey, tree manifest.Tree) (_ treeChange, isNew bool) {
 	if known, found := w.trees[key]; found && known.Digest() == tree.Digest() {
-		return
+		return treeChange{key: key, tree: tree}, false
 	}
 	parent := w.findNearest(key)
-	w.unloggedMutex.Lock()
-	defer w.unloggedMutex.Unlock()
-	w.unlogged = append(w.unlogged, treeChange{key: key, tree: tree, parentKey: parent, parent: w.trees[parent]})
-	w.trees[key] = tree
+	return treeChange{key: key, tree: tree, parentKey: parent, parent: w.trees[parent]}, true
 }
 
-// FlushManifests writes the manifests that PutTree added. It does not sync them.
+// putTree needs the mutex. It keeps the records of prepared, unless their parent is no longer cached.
+func (w *Workspace) putTree(prepared treeChange) {
+	defer w.touchMember(prepared.key)
+	change, isNew := w.newTreeChange(prepared.key, prepared.tree)
+	if !isNew {
+		return
+	} else if prepared.records != nil && w.trees[prepared.parentKey].Digest() == prepared.parent.Digest() {
+		change = prepared
+	}
+	w.unloggedMutex.Lock()
+	defer w.unloggedMutex.Unlock()
+	w.unlogged = append(w.unlogged, change)
+	w.trees[change.key] = change.tree
+}
+
+// FlushManifests writes the manifests that Pin added. It does not sync them.
 func (w *Workspace) FlushManifests() {
 	w.flushMutex.Lock()
 	defer w.flushMutex.Unlock()
@@ -120,10 +148,12 @@ func (w *Workspace) FlushManifests() {
 	w.unlogged = nil
 	w.unloggedMutex.Unlock()
 	for _, change := range changes {
-		data, changeCount := change.encode(nil)
-		w.manifestLog.append(data)
+		if change.records == nil {
+			change.records, change.changeCount = change.encode(nil)
+		}
+		w.manifestLog.append(change.records)
 		if change.parentKey.Generation != 0 {
-			w.changeWeight.Add(int64(changeCount) + 1)
+			w.changeWeight.Add(int64(change.changeCount) + 1)
 		}
 	}
 }

@@ -44,11 +44,12 @@ type Pin struct {
 }
 
 // Pin pins a manifest that the caller has checked. holder is zero for a pin that ends with the process.
+// Unlike PutTree, it caches the manifest even if that exceeds the limit.
 func (w *Workspace) Pin(holder id.Mount, key TreeKey, tree manifest.Tree) *Pin {
 	w.Retain()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.putTree(key, tree)
+	w.putTree(treeChange{key: key, tree: tree})
 	w.pinCounts[key]++
 	return &Pin{holder: holder, workspaceID: w.ID(), key: key, tree: tree, workspace: w}
 }

@@ -225,8 +225,20 @@ func (o *operation) acceptTree(tree manifest.Tree) error {
 	if err := o.request.checkTree(tree); err != nil {
 		return err
 	}
-	o.PutTree(o.request.getKey(), tree)
+	_ = o.PutTree(o.request.getKey(), tree) // Only a view needs it in the cache, and calls storeTree.
 	return nil
+}
+
+// storeTree fails with no_space if the cache has no room for the requested manifest.
+func (o *operation) storeTree(tree manifest.Tree) error {
+	err := o.PutTree(o.request.getKey(), tree)
+	if err != nil && o.fetcher.stopOrphanedCompletions() {
+		err = o.PutTree(o.request.getKey(), tree)
+	}
+	if err != nil && o.Reclaim() {
+		err = o.PutTree(o.request.getKey(), tree)
+	}
+	return err
 }
 
 // storeInlineChunks ignores failures: a download then fetches the chunk, or reports the cause.

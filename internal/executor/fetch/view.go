@@ -85,6 +85,9 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	defer progress.From(ctx).Enter(progress.PhaseMount)
 	w.CheckSegments()
 	tree, err := o.resolveTree(ctx)
+	if err == nil && !isRecovery { // A mount that exists must not lose its changes to a limit.
+		err = o.storeTree(tree)
+	}
 	if err != nil {
 		w.release()
 		return nil, err
@@ -93,11 +96,9 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	progress.From(ctx).Enter(progress.PhaseCache)
 	view.CompactExcess()
 	// On a cold cache this takes O(workspace), so it runs while the missing chunks are listed.
-	var flush sync.WaitGroup
-	if w.GetCompleteGeneration() == 0 {
-		if flush.Go(w.FlushManifests); request.OnColdTree != nil && !isRecovery {
-			flush.Go(func() { request.OnColdTree(tree) })
-		}
+	var coldTree sync.WaitGroup
+	if w.GetCompleteGeneration() == 0 && request.OnColdTree != nil && !isRecovery {
+		coldTree.Go(func() { request.OnColdTree(tree) })
 	}
 	attach := o.completeView
 	if request.OnDemand {
@@ -106,7 +107,7 @@ func (f *Fetcher) openView(ctx context.Context, request Request, isRecovery bool
 	if err = attach(ctx, view); apierror.HasCode(err, apierror.NoSpace) && f.stopOrphanedCompletions() {
 		err = attach(ctx, view)
 	}
-	if flush.Wait(); err == nil {
+	if coldTree.Wait(); err == nil {
 		err = view.Persist(isRecovery)
 	}
 	if err == nil && !view.IsComplete() {
