@@ -172,17 +172,15 @@ func TestPowerLossUnderLoadUndoesNoCommit(t *testing.T) {
 }
 
 // The boot ID stays the same, as when a disk is detached and attached again.
-func TestCopyThatNeverReachedItsDiskCannotCommit(t *testing.T) {
+func TestNewCopyHasNoChangesAfterAPowerLoss(t *testing.T) {
 	f := newDiskFixture(t, testcluster.Copy, "ext4")
 	path := f.mountOnDisk("run")
-	f.runScript(f.disk.mountPoint, "touch other; sync other") // This commits the journal, which has the copy's inodes without their data.
+	f.runScript(f.disk.mountPoint, "touch other; sync other") // This commits the journal, which has the copy's inodes.
 	f.cutPower()
 	f.reboot()
-	if result, err := f.commit(path); err == nil { // The background flush came first.
-		require.False(t, result.Changed)
-	} else {
-		require.ErrorIs(t, err, client.ErrBaseDamaged)
-	}
+	result, err := f.commit(path)
+	require.NoError(t, err)
+	require.False(t, result.Changed)
 }
 
 // The disk is a sparse image whose own file system is full for one writeback, like a thin volume.
