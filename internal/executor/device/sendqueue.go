@@ -41,7 +41,8 @@ func (s *Session) sendRequest(request *pb.DeviceRequest, descriptors ...int) {
 	}
 }
 
-// sendQueuedRequests runs until the queue, which starts with next, is empty. A failure ends the session, because the server would then wait for a range that is present.
+// sendQueuedRequests runs until the queue, which starts with next, is empty.
+// A failure ends the session, because the server would then wait for a range that is present.
 func (s *Session) sendQueuedRequests(next queuedRequest) {
 	for {
 		if err := s.connection.sendMessage(next.request, next.descriptors...); err != nil {

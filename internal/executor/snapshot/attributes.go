@@ -28,7 +28,8 @@ func ClearInheritance(directory int) error {
 // unsavedAttributes says which kinds of attributes a file or directory has that no snapshot holds.
 type unsavedAttributes struct{ hasACL, hasExtended bool }
 
-// readUnsavedAttributes ignores a mount's root mark, and what the kernel itself maintains: the labels of security modules, and overlayfs's state in an upper directory.
+// readUnsavedAttributes ignores a mount's root mark, and what the kernel itself maintains:
+// the labels of security modules, and overlayfs's state in an upper directory.
 func readUnsavedAttributes(descriptor int, isUpper bool) (attributes unsavedAttributes, err error) {
 	const maxListBytes = 64 << 10
 	var smallBuffer [512]byte
