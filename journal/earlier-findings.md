@@ -57,7 +57,7 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 
 | record | caveat | verdict |
 | --- | --- | --- |
-| A copy cannot commit after a power loss within 3 s of its mount. | E22 | **[Open.](bugs/new-copy-cannot-commit-after-a-power-loss.md)** It is refused, and keeps its files. |
+| A copy cannot commit after a power loss within 3 s of its mount. | E22 | [Fixed](bugs/new-copy-cannot-commit-after-a-power-loss.md): `TestNewMountCommitsASyncedFileAfterAPowerLoss`. |
 | A mount with a damaged base commits nothing. | E15, E17 | Outside: nothing can tell which of the run's files hold wrong bytes that it read, so the refusal is the only right answer. |
 | A lazy mount is lost when its executor restarts, and fails reads after 20 s. | E19, E20, E58 | Fixed: `TestReadsWaitThroughRestartsAndOutages`. A killed device server is outside: the kernel fails its reads, and the mount is refused because the run may have used partial input. |
 | `attempts` exceeds 2. | | For merges it is a stated limit, and the commits succeed: `TestQueuedCommitsSurviveTwoChangesOfLeader`. Reproduced for reruns, in 4 of 4 runs. **[Open.](bugs/leader-change-drops-a-reservation.md)** |
@@ -69,7 +69,7 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 | `unmount` after `--to-fork` needs `--discard`. | | Confirmed, and outside: the changes are unsaved in the mount's own workspace, and M21 requires that refusal. |
 | A rebase after collection needs a choice. | | Confirmed for a file that the mount had committed; a file of its base merged. Outside: the lease has expired, so nothing keeps the common ancestor (E42). The conflict names that reason. |
 | Other traffic on a saturated link causes elections. | | Outside: no node can tell a leader that other traffic silences for 400 ms from a dead one. An election costs only time. |
-| The cache exceeds its size for a second. | | Reproduced, and for longer: 20 MB in a cache of 16 MB, for as long as a workspace with a large manifest was mounted. **[Open.](bugs/manifest-exceeds-the-cache-size.md)** |
+| The cache exceeds its size for a second. | | Reproduced, and for longer: 20 MB in a cache of 16 MB, for as long as a workspace with a large manifest was mounted. [Fixed](bugs/manifest-exceeds-the-cache-size.md): `TestLargeManifestKeepsTheCacheWithinItsSize`. |
 | Cold mounts without peers failed as `busy` on slow links. | | Reproduced: 42 of 59 simultaneous mounts of 32 MB exited 75, over three links of 50 Mbit/s. [Fixed](bugs/read-gives-up-on-busy-nodes.md): `TestReadWaitsForABusyNode`. All 59 then succeeded, within 406 s. |
 
 ## Security

@@ -88,10 +88,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 15. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
-- **Trigger:** A run on one executor makes `output` a link to a private directory. `create NEW --from MOUNT/output` through a second executor of that machine saves that directory (T4).
-- **Cause:** An executor recognizes only its own mounts.
-- **Suggested fix:** Mark each mount's root, so that any executor recognizes it.
-- **Test:** `TestImportFollowsALinkInAnotherExecutorsMount` in `test/knownbugs`, as an expected failure.
+- **Trigger:** A caller's source or target path leads through a bind mount of a subdirectory of a copy or of another executor's overlay. Or it leads through another executor's mount whose root has no mark: one of an earlier release, a copy without extended attributes, or one whose executor lacks `CAP_SYS_ADMIN` and whose run removed the mark.
+- **Cause:** An executor recognizes a mount by an extended attribute of its root, which such a path does not reach (T4).
+- **Suggested fix:** Resolve bind mounts through the caller's mount table.
+- **Test:** `TestImportFollowsALinkInABindMountOfASubdirectory` in `test/knownbugs`, as an expected failure.
 
 ### 16. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
@@ -128,26 +128,12 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 22. [A new copy cannot commit after a power loss](bugs/new-copy-cannot-commit-after-a-power-loss.md)
-
-- **Trigger:** The machine loses power within about 3 s of a mount on the copy backend. The files stay.
-- **Cause:** The copy is flushed in the background, so untouched files may be truncated (M6, M9).
-- **Suggested fix:** Flush before `mount` returns.
-- **Test:** `TestNewCopyCannotCommitASyncedFileAfterAPowerLoss` in `test/fault`, as an expected failure.
-
 ### 23. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
 - **Cause:** Only a stopping executor records that a shared file system was flushed. `clearOldError` runs at most once in 10 s for a device.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
-
-### 24. [A paused device server stalls complete mounts](bugs/paused-device-server-stalls-mounts.md)
-
-- **Trigger:** The server is stopped or frozen while a `--lazy` mount of the same workspace is incomplete.
-- **Cause:** A download reports each range to the server with a blocking send.
-- **Suggested fix:** Queue and merge the reports in the executor.
-- **Test:** `TestPausedDeviceServerStallsACompleteMount` in `test/ondemand`, as an expected failure.
 
 ### 25. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
@@ -162,13 +148,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The mount's directory is the run's mount point, and `run` holds it open.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
-
-### 27. [The cache exceeds `--cache-size`](bugs/manifest-exceeds-the-cache-size.md)
-
-- **Trigger:** Mounts fill the cache, and another workspace's manifest is larger than 1/32 of its size.
-- **Cause:** Manifests are written without a reservation (K3).
-- **Suggested fix:** Reserve their size.
-- **Test:** `TestManifestTakesTheCacheBeyondItsSize` in `test/knownbugs`, as an expected failure.
 
 ### 28. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
 
@@ -191,13 +170,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** None: accepting those files would also commit torn ones.
 - **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
 
-### 31. [A mount point stays inaccessible after the executor's disk is lost](bugs/mount-point-stays-closed.md)
-
-- **Trigger:** An overlay was mounted on another user's directory, and the machine restarts without the executor's data directory. That directory keeps the mode 01000.
-- **Cause:** Only the mount's record had the earlier mode. It came with [closing the directory](bugs/unrecovered-mount-is-empty.md).
-- **Suggested fix:** Keep the earlier mode in an attribute of the directory.
-- **Test:** None yet.
-
 ## Limits of fixes
 
 The fixed bugs' files name what each fix does not cover. These cases are known only from the code, or are beyond the fault model:
@@ -211,6 +183,9 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - After `declare-lost`, no purge reaches [the cached content of a workspace whose creation was lost](bugs/purge-trusted-indexes-of-a-lost-log.md), and a new `watch --after N` [cannot tell that N was lost](bugs/watch-skips-reused-generations.md).
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
+- Recovery stores a lost manifest [beyond the cache's size](bugs/manifest-exceeds-the-cache-size.md), so that its mount keeps its changes.
+- A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
+- After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
 - A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
 - A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
