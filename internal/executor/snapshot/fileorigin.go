@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"io"
 	"os"
 
@@ -50,13 +51,7 @@ func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
 		return FileOrigin{ID: c.findBaseFileID(path, "")}
 	}
 	c.inspectFile(path, func(file *os.File, stat *unix.Stat_t) {
-		if identity, err := GetIdentity(int(file.Fd()), ""); err == nil {
-			result.ID = identity.getDirectoryID()
-		}
-		if baseID, ok := c.BaseDirectories[result.ID]; ok {
-			result.ID = baseID
-		}
-		if !c.scanner.IsUpper {
+		if result.ID = c.convertFileID(getFileID(int(file.Fd()))); !c.scanner.IsUpper {
 			return
 		}
 		if _, err := unix.Fgetxattr(int(file.Fd()), "trusted.overlay.origin", nil); err != nil {
@@ -70,6 +65,32 @@ func (c *Capture) FindFileOrigin(path string) (result FileOrigin) {
 		result.IsCopiedUp, result.BaseModifiedNanos, result.HasHardLinks = result.BaseID == 0, convertToNanos(stat.Atim), stat.Nlink > 1
 	})
 	return result
+}
+
+// getFileID returns the ID that an open file has by its inode, or 0.
+func getFileID(descriptor int) DirectoryID {
+	identity, err := GetIdentity(descriptor, "")
+	if err != nil {
+		return 0
+	}
+	return identity.getDirectoryID()
+}
+
+// convertFileID turns a result of getFileID into a FileOrigin.ID.
+func (c *Capture) convertFileID(fileID DirectoryID) DirectoryID {
+	return cmp.Or(c.BaseDirectories[fileID], fileID)
+}
+
+// VisitFileIDs calls visit with the FileOrigin.ID of at least each regular file that the run created, wrote or renamed. It makes no system call.
+func (c *Capture) VisitFileIDs(visit func(path string, fileID DirectoryID)) {
+	if !c.scanner.IsUpper && c.BaseDirectories == nil {
+		return // A copy that an earlier release made.
+	}
+	c.root.visitDescendants("", manifest.File, func(path string, file *node) {
+		if file.fileID != 0 {
+			visit(path, c.convertFileID(file.fileID))
+		}
+	})
 }
 
 // GroupPathsByInode returns the paths of each regular file that the capture scanned: all of a copy, and those of an overlay's upper directory.

@@ -98,6 +98,7 @@ type Scanner struct {
 type cachedFile struct {
 	chunks     []chunk.Hash
 	attributes unsavedAttributes
+	fileID     DirectoryID
 	// importPath is the file's path in an import, whose file system may give several files one inode number.
 	importPath string
 }
@@ -269,7 +270,7 @@ func (s *Scanner) addToCache(n *node, importPath string, includeCached bool) {
 		return
 	}
 	if n.isCacheable || n.isCached && includeCached {
-		s.cache[n.version] = cachedFile{n.chunks, n.attributes, importPath}
+		s.cache[n.version] = cachedFile{n.chunks, n.attributes, n.fileID, importPath}
 	}
 	for index := range n.children {
 		childPath := ""

@@ -26,6 +26,8 @@ type node struct {
 	skipReason string
 	chunks     []chunk.Hash
 	target     string
+	// fileID is that of a mount's regular file. It is 0 for one that is still as the executor wrote it.
+	fileID DirectoryID
 	// children is sorted by name.
 	children []node
 	// isOpen marks a file that was open for writing when it was hashed.
@@ -168,7 +170,7 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 			return err
 		}
 		if cached, ok := w.cache[n.version]; ok && w.tracksMappedWrites && (w.Base != nil || cached.importPath == path) {
-			n.kind, n.isCached, n.chunks, n.attributes = manifest.File, true, cached.chunks, cached.attributes
+			n.kind, n.isCached, n.chunks, n.attributes, n.fileID = manifest.File, true, cached.chunks, cached.attributes, cached.fileID
 			return nil
 		}
 		if w.isBackground && !isQuiescent(n.version) {
@@ -282,6 +284,9 @@ func (w *walker) listDirectory(directory int, n *node) error {
 func (w *walker) readFile(file int, path string, n *node, restoreMode func() error) (err error) {
 	if n.attributes, err = readUnsavedAttributes(file, w.IsUpper); err != nil {
 		return err
+	}
+	if w.Base != nil {
+		n.fileID = getFileID(file)
 	}
 	if err := w.readOverlayAttributes(file, n); err != nil || n.isMetacopy {
 		return err

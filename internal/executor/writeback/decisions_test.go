@@ -137,10 +137,14 @@ func TestChangeDecisions(t *testing.T) {
 		"replaced regenerable": {nil, "mkdir __pycache__; echo 1 > __pycache__/a", "rm -r __pycache__; mkdir __pycache__", decisions{saved: "__pycache__/a"}, 1},
 		"excluded":             {[]string{"out/"}, "echo 1 > a", "rm a; mkdir out; echo 22 > out/b", decisions{saved: "a", skipped: "out"}, 1},
 		"excluded with equal content": {
-			[]string{"out/"}, "echo 1 > a; touch -d 2001-01-01 a", "mkdir out; cp a out; rm a", decisions{saved: "a", skipped: "out"}, 1,
+			[]string{"out/"}, "echo 1 > a; touch -d 2001-01-01 a", "mkdir out; cp a out; rm a", decisions{saved: "a out out/a"}, 2,
 		},
-		"moved to an excluded name": {[]string{"*.log"}, "echo 1 > a", "mv a a.log; echo 22 > b.log", decisions{saved: "a a.log", skipped: "b.log"}, 2},
-		"backup of an editor":       {[]string{"*.bak"}, "echo 1 > a", "sed -i.bak s/1/2/ a", decisions{saved: "a", skipped: "a.bak"}, 1},
+		"excluded with equal size": {
+			[]string{"out/"}, "echo 1 > a; touch -d 2001-01-01 a", "mkdir out; echo 2 > out/a; rm a", decisions{saved: "a", skipped: "out"}, 1,
+		},
+		"excluded copy of a replaced file": {[]string{"out/"}, "echo 1 > a", "mkdir out; cp a out; sed -i s/2/3/ a", decisions{skipped: "out"}, 1},
+		"moved to an excluded name":        {[]string{"*.log"}, "echo 1 > a", "mv a a.log; echo 22 > b.log", decisions{saved: "a a.log", skipped: "b.log"}, 2},
+		"backup of an editor":              {[]string{"*.bak"}, "echo 1 > a", "sed -i.bak s/1/2/ a", decisions{saved: "a", skipped: "a.bak"}, 1},
 		"log of a saved database": {[]string{"*-wal"}, database, "echo 1 > m-wal; echo 1 > x-wal", decisions{
 			saved: "m-wal", skipped: "x-wal", grouped: "m-wal",
 		}, 2},

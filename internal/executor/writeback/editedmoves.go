@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"path"
 	"slices"
@@ -13,10 +14,32 @@ import (
 )
 
 // An editor that replaces a file, as sed -i does, leaves only the content as evidence of a later move.
-// A deleted file then counts as moved to the new file that is most similar, as in Git.
+// A deleted file then counts as moved to the new files that are most like it, by name and then by content.
 
 // maxSimilarityCandidates bounds the files of each side that are compared pairwise. Beyond it, only files of one name are.
 const maxSimilarityCandidates = 64
+
+// A matchRank orders the similar files of a source, from the most likely target.
+type matchRank int
+
+const (
+	// rankMoved is that of a file which was moved for certain, from an unknown source.
+	rankMoved matchRank = iota
+	rankUncoveredWithStem
+	rankExcludedWithStem
+	rankUncovered
+	// A similar output is more likely built from an uncovered file than moved.
+	rankRegenerableWithStem
+	rankCovered
+)
+
+// A similarFile is a candidate that has more than half of the content of its source.
+type similarFile struct {
+	candidateMove
+	rank        matchRank
+	sharedBytes int
+	isEqual     bool
+}
 
 // matchSimilarFiles finds the edited versions of the missing files. It reads nothing unless a rule covers a candidate.
 func (s *moveSearch) matchSimilarFiles(ctx context.Context) error {
@@ -24,51 +47,112 @@ func (s *moveSearch) matchSimilarFiles(ctx context.Context) error {
 	if len(sources) == 0 {
 		return nil
 	}
-	var uncovered, covered []manifest.Entry
+	var targets []change
 	for c := range s.changes.all() {
 		switch _, isMoved := s.moves[c.after.Path]; {
 		case c.after.Kind != manifest.File || path.Ext(c.after.Path) == ".pyc": // Bytecode has the text of its module.
 		case c.before.Kind == manifest.File && !s.isCovered(c):
 		case isMoved && !s.isGuessed[c.after.Path]:
-		case s.isCovered(c):
-			covered = append(covered, c.after)
 		default:
-			uncovered = append(uncovered, c.after)
+			targets = append(targets, c)
 		}
 	}
-	if len(covered) == 0 {
+	files, err := s.listSimilarFiles(ctx, sources, targets, 0)
+	if err != nil {
+		return err
+	}
+	if s.hasHashes {
+		s.assignSimilarFiles(files)
 		return nil
 	}
-	targets, targetsByStem := slices.Concat(uncovered, covered), map[string][]manifest.Entry{}
-	for _, target := range targets {
-		targetsByStem[getStem(target.Path)] = append(targetsByStem[getStem(target.Path)], target)
-	}
-	for _, source := range sources {
-		candidates := targets
-		if max(len(sources), len(targets)) > maxSimilarityCandidates {
-			candidates = targetsByStem[getStem(source.Path)]
-		}
-		if len(candidates) == 0 || len(candidates) > maxSimilarityCandidates {
-			continue
-		}
-		if s.isFound[source.Path] {
-			// The equal file may be a copy that precedes the edit. A similar output is more likely built from that file, so only excluded ones count.
-			candidates = slices.DeleteFunc(slices.Clone(candidates), func(candidate manifest.Entry) bool {
-				c, _ := s.changes.find(candidate.Path)
-				return !s.isCoveredByExclude(c)
-			})
-			if len(candidates) == 0 {
-				continue
-			}
-		}
-		target, err := s.findSimilarFile(ctx, source, candidates)
-		if err != nil {
-			return err
-		} else if target != "" {
-			s.addMove(source, target)
-		}
+	for _, file := range files { // The search with hashes chooses among them.
+		s.addMove(file.source, file.target.after.Path)
 	}
 	return nil
+}
+
+// assignSimilarFiles gives each source its best file that no other source has. The covered files of that rank, or with more of its content,
+// count as targets too, because nothing tells a moved file from an edited copy or a hard link of it.
+func (s *moveSearch) assignSimilarFiles(files []similarFile) {
+	// The equal file that was found may be a copy that precedes the edit. A similar output is more likely built from it.
+	files = slices.DeleteFunc(files, func(file similarFile) bool {
+		return s.isFound[file.source.Path] && (file.isEqual || !s.isCoveredByExclude(file.target))
+	})
+	// The name of a mere copy of an uncovered file is no evidence.
+	isUncoveredContent := map[contentKey]bool{}
+	for _, file := range files {
+		if file.rank == rankUncovered {
+			isUncoveredContent[getContentKey(file.target.after)] = true
+		}
+	}
+	for index, file := range files {
+		if file.rank == rankExcludedWithStem && isUncoveredContent[getContentKey(file.target.after)] {
+			files[index].rank = rankCovered
+		}
+	}
+	slices.SortStableFunc(files, func(a, b similarFile) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.sharedBytes, a.sharedBytes))
+	})
+	bestBySource, isTaken := map[string]similarFile{}, map[string]bool{}
+	// An equal file may be such a copy too, so it never takes the place of an edited one.
+	for _, isEqual := range []bool{false, true} {
+		for _, file := range files {
+			source, target := file.source, file.target.after.Path
+			switch best, hasBest := bestBySource[source.Path]; {
+			case file.isEqual != isEqual || isTaken[target]:
+			case !hasBest:
+				bestBySource[source.Path], isTaken[target] = file, true
+				s.addMove(source, target)
+			case !s.isCovered(file.target):
+			case file.rank <= best.rank, !isEqual && best.rank != rankMoved && s.isCovered(best.target) && file.sharedBytes > best.sharedBytes:
+				s.addMove(source, target)
+			}
+		}
+	}
+}
+
+// listSimilarFiles compares sources with targets, which all have one getNameKey of each level below level.
+func (s *moveSearch) listSimilarFiles(ctx context.Context, sources []manifest.Entry, targets []change, level int) (files []similarFile, _ error) {
+	if !slices.ContainsFunc(targets, s.isCovered) {
+		return nil, nil
+	}
+	if len(targets) <= maxSimilarityCandidates && (level > 0 || len(sources) <= maxSimilarityCandidates) {
+		for _, source := range sources {
+			found, err := s.findSimilarFiles(ctx, source, targets)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, found...)
+		}
+		return files, nil
+	}
+	sourcesByKey, targetsByKey := map[string][]manifest.Entry{}, map[string][]change{}
+	for _, source := range sources {
+		key := getNameKey(source.Path, level)
+		sourcesByKey[key] = append(sourcesByKey[key], source)
+	}
+	for _, target := range targets {
+		if key := getNameKey(target.after.Path, level); sourcesByKey[key] != nil {
+			targetsByKey[key] = append(targetsByKey[key], target)
+		}
+	}
+	for _, key := range sortKeys(targetsByKey) {
+		found, err := s.listSimilarFiles(ctx, sourcesByKey[key], targetsByKey[key], level+1)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, found...)
+	}
+	return files, nil
+}
+
+// getNameKey returns the stem of filePath at level 0, and otherwise its last level components.
+func getNameKey(filePath string, level int) string {
+	if level == 0 {
+		return getStem(filePath)
+	}
+	names := strings.Split(filePath, "/")
+	return strings.Join(names[max(len(names)-level, 0):], "/")
 }
 
 func getStem(filePath string) string {
@@ -76,41 +160,51 @@ func getStem(filePath string) string {
 	return stem
 }
 
-// findSimilarFile returns the path of the candidate that has the most of the content of source, if that is more than half, or "".
-// The candidates that no rule covers come first, and are preferred.
-func (s *moveSearch) findSimilarFile(ctx context.Context, source manifest.Entry, candidates []manifest.Entry) (bestPath string, _ error) {
+// findSimilarFiles returns the targets that have more than half of the content of source.
+func (s *moveSearch) findSimilarFiles(ctx context.Context, source manifest.Entry, targets []change) (files []similarFile, _ error) {
 	original, err := s.sampleSaved(ctx, source)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	bestBytes := len(original) / 2
-	for _, candidate := range candidates {
-		c, _ := s.changes.find(candidate.Path)
-		sample := s.capture.SampleFile(candidate.Path, chunk.MaxSize)
+	for _, c := range targets {
+		sample, hasStem := s.capture.SampleFile(c.after.Path, chunk.MaxSize), getStem(c.after.Path) == getStem(source.Path)
 		sharedBytes := countSharedLineBytes(original, sample)
-		if getStem(candidate.Path) == getStem(source.Path) {
+		if hasStem {
 			sharedBytes = max(sharedBytes, countSharedEndBytes(original, sample))
-		} else if sharedBytes <= len(sample)/2 {
-			continue
 		}
-		// A move without an edit keeps the inode, so an equal file is a copy.
-		if isCopy := len(sample) < chunk.MaxSize && bytes.Equal(sample, original); isCopy || sharedBytes <= bestBytes {
+		if sharedBytes <= len(original)/2 || !hasStem && sharedBytes <= len(sample)/2 {
 			continue
 		}
 		// An output of another name that resembled source before has only been rebuilt.
-		if c.before.Kind == manifest.File && c.before.Size > 0 && path.Base(candidate.Path) != path.Base(source.Path) {
+		if c.before.Kind == manifest.File && c.before.Size > 0 && path.Base(c.after.Path) != path.Base(source.Path) {
 			previous, err := s.sampleSaved(ctx, c.before)
 			if err != nil {
-				return "", err
+				return nil, err
 			} else if countSharedLineBytes(original, previous) > len(original)/2 {
 				continue
 			}
 		}
-		if bestPath, bestBytes = candidate.Path, sharedBytes; !s.isCovered(c) {
-			break
-		}
+		isEqual := len(sample) < chunk.MaxSize && bytes.Equal(sample, original)
+		files = append(files, similarFile{candidateMove{source, c}, s.getMatchRank(c, hasStem), sharedBytes, isEqual})
 	}
-	return bestPath, nil
+	return files, nil
+}
+
+func (s *moveSearch) getMatchRank(target change, hasStem bool) matchRank {
+	switch isCovered := s.isCovered(target); {
+	case s.isGuessed[target.after.Path]:
+		return rankMoved
+	case !isCovered && hasStem:
+		return rankUncoveredWithStem
+	case !isCovered:
+		return rankUncovered
+	case hasStem && s.isCoveredByExclude(target):
+		return rankExcludedWithStem
+	case hasStem:
+		return rankRegenerableWithStem
+	default:
+		return rankCovered
+	}
 }
 
 // sampleSaved returns the first chunk of an entry of savedTree, or nil if storage has collected it.

@@ -49,7 +49,7 @@ func (l *CommitState) newMoveSearch(capture *snapshot.Capture, changes changeLis
 func (s *moveSearch) matchAll(ctx context.Context) error {
 	sources := s.listSources()
 	for _, source := range sources {
-		if !s.isInPlace(source) {
+		if !s.isInPlace(s.capture, source) {
 			s.displaced = append(s.displaced, source)
 		}
 	}
@@ -63,7 +63,7 @@ func (s *moveSearch) matchAll(ctx context.Context) error {
 	return s.matchSimilarFiles(ctx)
 }
 
-// listSources returns the saved entries of the retained paths, and then those of the changed files and links.
+// listSources returns the saved entries of the retained paths, of the changed files and links, and of the restored files.
 func (s *moveSearch) listSources() (sources []manifest.Entry) {
 	for path, saved := range s.saved {
 		if entry := s.savedTree.Get(path); saved.isRetained && !entry.Exists() && saved.directoryID != 0 {
@@ -76,19 +76,34 @@ func (s *moveSearch) listSources() (sources []manifest.Entry) {
 			sources = append(sources, c.before)
 		}
 	}
-	return sources
+	return append(sources, s.listRestoredFiles(s.capture)...)
 }
 
-func (s *moveSearch) isInPlace(source manifest.Entry) bool {
-	kind := s.capture.Tree.Get(source.Path).Kind
+// listRestoredFiles returns the saved entries whose paths have the saved content in another inode, as after `mv a b; git checkout a`.
+// It omits Git's own files and the outputs, which their tools rewrite with equal content.
+func (l *CommitState) listRestoredFiles(capture *snapshot.Capture) (files []manifest.Entry) {
+	capture.VisitFileIDs(func(path string, fileID snapshot.DirectoryID) {
+		if fileID == l.getSavedDirectoryID(path) {
+			return
+		}
+		saved := l.savedTree.Get(path)
+		if saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path) && !l.isInPlace(capture, saved) {
+			files = append(files, saved)
+		}
+	})
+	return files
+}
+
+func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry) bool {
+	kind := capture.Tree.Get(source.Path).Kind
 	if source.Kind == manifest.Symlink {
 		return kind == manifest.Symlink
 	}
 	if kind != manifest.File {
 		return false
 	}
-	origin := s.capture.FindFileOrigin(source.Path)
-	return origin.IsCopiedUp && !origin.HasHardLinks || origin.Matches(s.getSavedDirectoryID(source.Path))
+	origin := capture.FindFileOrigin(source.Path)
+	return origin.IsCopiedUp && !origin.HasHardLinks || origin.Matches(l.getSavedDirectoryID(source.Path))
 }
 
 // isCovered reports whether a rule could keep c from being saved.
@@ -97,8 +112,8 @@ func (s *moveSearch) isCovered(c change) bool {
 }
 
 // isOutput reports whether the file that was saved at path is regenerable.
-func (s *moveSearch) isOutput(path string) bool {
-	return !s.isRetained(path) && s.isRegenerableIn(path, s.savedTree)
+func (l *CommitState) isOutput(path string) bool {
+	return !l.isRetained(path) && l.isRegenerableIn(path, l.savedTree)
 }
 
 // isBackupName reports whether target is named as an editor's backup of source would be, such as a.bak or a~.

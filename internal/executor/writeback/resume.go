@@ -167,6 +167,7 @@ func (p *ResumePlan) Inherit(ctx context.Context, captureMount CaptureFunc) (err
 			}
 		}
 	}
+	clearBaseFileIDs(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	markResumedChanges(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	state := &pb.CommitState{}
 	proto.Merge(state, description.GetState())

@@ -57,9 +57,11 @@ func (l *CommitState) markRetainedPaths(ctx context.Context, capture *snapshot.C
 	return err
 }
 
-// retainPartialMoves precedes a commit of some paths, which may save one half of a move.
-func (c *commit) retainPartialMoves(ctx context.Context) error {
-	if c.capture.Selection == nil || len(c.changes) == 0 {
+// retainMoves precedes a commit. One of some paths may save one half of a move.
+// And a restored file needs its new inode recorded for its next move, which erases the evidence of its last one.
+func (c *commit) retainMoves(ctx context.Context) error {
+	restored := c.listRestoredFiles(c.capture)
+	if len(restored) == 0 && (c.capture.Selection == nil || len(c.changes) == 0) {
 		return nil
 	}
 	retained, err := c.findRetainedPaths(ctx, c.capture, listContentChanges(c.savedTree, c.capture.Tree))
@@ -72,7 +74,10 @@ func (c *commit) retainPartialMoves(ctx context.Context) error {
 			paths = append(paths, path)
 		}
 	}
-	return c.storeFileIDs(c.capture, paths, func(string) bool { return true })
+	for _, file := range restored {
+		paths = append(paths, file.Path)
+	}
+	return c.storeFileIDs(c.capture, paths, func(path string) bool { return retained[path] || c.isRetained(path) })
 }
 
 // RecordFileIDs follows the rebase or resume that wrote changes to the mount of l. It records the new inodes of the saved and retained files,
@@ -94,6 +99,20 @@ func (l *CommitState) RecordFileIDs(ctx context.Context, changes []manifest.Entr
 	}
 	defer capture.Close()
 	return l.storeFileIDs(capture, paths, l.isRetained)
+}
+
+// clearBaseFileIDs clears the IDs that a checkpoint has for the files that a resumed mount takes from its base. changes has the other paths.
+func clearBaseFileIDs(savedPaths []*pb.SavedPath, base manifest.Tree, changes []manifest.Entry) {
+	isChanged := map[string]bool{}
+	for _, entry := range changes {
+		isChanged[entry.Path] = true
+	}
+	for _, saved := range savedPaths {
+		path := string(saved.GetEntry().GetPath())
+		if saved.GetEntry().GetKind() == pb.EntryKind_ENTRY_KIND_FILE && base.Get(path).Kind == manifest.File && !isChanged[path] {
+			saved.DirectoryId = 0
+		}
+	}
 }
 
 // storeFileIDs stores, for each of paths, the inode of the file that capture has there, and whether it is retained. The rest of its state stays.

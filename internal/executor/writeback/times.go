@@ -75,7 +75,7 @@ func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
 
 // planTimes fills c.times from the complete list of changes.
 func (c *commit) planTimes(ctx context.Context) (err error) {
-	if err := c.retainPartialMoves(ctx); err != nil {
+	if err := c.retainMoves(ctx); err != nil {
 		return err
 	}
 	if c.isRequiredOutput, _, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
