@@ -18,8 +18,9 @@ import (
 type resolver struct {
 	*workers
 	base, previousTree manifest.Tree
-	// saved is CaptureOptions.Saved.
-	saved *manifest.Tree
+	// saved and isMetadataScan are those of the CaptureOptions.
+	saved          *manifest.Tree
+	isMetadataScan bool
 
 	mutex   sync.Mutex
 	changes []manifest.Entry
@@ -54,6 +55,9 @@ func (r *resolver) resolveRoot(root, previousRoot *node) (manifest.Tree, error) 
 	slices.SortFunc(r.changes, comparePaths)
 	slices.SortFunc(r.skipped, func(a, b Skipped) int { return strings.Compare(a.Path, b.Path) })
 	tree := r.previousTree.Apply(r.changes)
+	if r.isMetadataScan {
+		return tree, nil
+	}
 	return tree, manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes())
 }
 

@@ -166,6 +166,9 @@ type CaptureOptions struct {
 	SinglePass bool
 	// Selection, unless it is nil, limits atomicity and the check for open files to some paths.
 	Selection Selection
+
+	// isMetadataScan is set by ScanMetadata, whose files do not count against the size limit.
+	isMetadataScan bool
 }
 
 // Skipped is a path that a capture left out, wholly or in part.

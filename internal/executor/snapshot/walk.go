@@ -166,7 +166,7 @@ func (w *walker) readNode(parent int, name, path string, n, previous *node) erro
 		return nil
 	}
 	if fileType == unix.S_IFREG {
-		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil {
+		if err := manifest.ValidateTotals(0, w.byteCount.Add(stat.Size)); err != nil && !w.options.isMetadataScan {
 			return err
 		}
 		if cached, ok := w.cache[n.version]; ok && w.tracksMappedWrites && (w.Base != nil || cached.importPath == path) {
@@ -312,6 +312,9 @@ func (w *walker) readFile(file int, path string, n *node, restoreMode func() err
 		return err
 	}
 	n.isOpen = n.isOpen || w.isMapped(n)
+	if w.options.isMetadataScan {
+		n.version.size = min(n.version.size, MaxScannedSize)
+	}
 	entry := manifest.Entry{Size: n.version.size, Chunks: make([]chunk.Hash, chunk.Count(n.version.size))}
 	if n.chunks = entry.Chunks; n.isOpen && w.options.isIgnored(path) || w.hashBudget.Add(-entry.Size) < 0 {
 		return nil

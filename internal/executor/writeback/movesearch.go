@@ -268,7 +268,7 @@ func (s *moveSearch) matchEqualContent() {
 	}
 	getKey := func(entry manifest.Entry, modifiedNanos int64) timedKey {
 		if !s.hasHashes {
-			entry.Chunks = nil
+			entry.Chunks, entry.Size = nil, min(entry.Size, snapshot.MaxScannedSize)
 		}
 		return timedKey{getContentKey(entry), entry.Size, modifiedNanos}
 	}
