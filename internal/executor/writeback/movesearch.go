@@ -47,16 +47,19 @@ func (l *CommitState) newMoveSearch(capture *snapshot.Capture, changes changeLis
 }
 
 func (s *moveSearch) matchAll(ctx context.Context) error {
-	sources := s.listSources()
+	sources, sourcesByID := s.listSources(), map[snapshot.DirectoryID]manifest.Entry{}
 	for _, source := range sources {
-		if !s.isInPlace(s.capture, source) {
+		sourcesByID[s.getSavedDirectoryID(source.Path)] = source
+	}
+	for _, source := range sources {
+		if !s.isInPlace(s.capture, source, sourcesByID) {
 			s.displaced = append(s.displaced, source)
 		}
 	}
 	if len(s.displaced) == 0 {
 		return nil
 	}
-	copiedUp := s.matchInodes(sources)
+	copiedUp := s.matchInodes(sourcesByID)
 	s.unmatchedByInode = s.listUnfound()
 	s.matchEqualContent()
 	s.matchCopiedUp(copiedUp)
@@ -87,14 +90,15 @@ func (l *CommitState) listRestoredFiles(capture *snapshot.Capture) (files []mani
 			return
 		}
 		saved := l.savedTree.Get(path)
-		if saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path) && !l.isInPlace(capture, saved) {
+		if saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path) && !l.isInPlace(capture, saved, nil) {
 			files = append(files, saved)
 		}
 	})
 	return files
 }
 
-func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry) bool {
+// isInPlace reports whether the path of source still has that file. A copied-up file there must not have the ID of one of sourcesByID.
+func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry, sourcesByID map[snapshot.DirectoryID]manifest.Entry) bool {
 	kind := capture.Tree.Get(source.Path).Kind
 	if source.Kind == manifest.Symlink {
 		return kind == manifest.Symlink
@@ -103,7 +107,14 @@ func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry
 		return false
 	}
 	origin := capture.FindFileOrigin(source.Path)
-	return origin.IsCopiedUp && !origin.HasHardLinks || origin.Matches(l.getSavedDirectoryID(source.Path))
+	_, isKnown := sourcesByID[origin.ID]
+	isOwnCopy := origin.IsCopiedUp && !origin.HasHardLinks && !isKnown && l.isOwnTime(source.Path, origin.BaseModifiedNanos)
+	return isOwnCopy || origin.Matches(l.getSavedDirectoryID(source.Path))
+}
+
+// isOwnTime reports whether a copied-up file with baseModifiedNanos can be the one that was saved at path.
+func (l *CommitState) isOwnTime(path string, baseModifiedNanos int64) bool {
+	return baseModifiedNanos == l.base.Tree().Get(path).ModifiedNanos || baseModifiedNanos == l.savedTree.Get(path).ModifiedNanos
 }
 
 // isCovered reports whether a rule could keep c from being saved.
@@ -162,11 +173,7 @@ func (s *moveSearch) listMissing() []manifest.Entry {
 }
 
 // matchInodes finds the renamed files. It returns the other changes that are files of an overlay's base.
-func (s *moveSearch) matchInodes(sources []manifest.Entry) (copiedUp []copiedUpFile) {
-	sourcesByID := map[snapshot.DirectoryID]manifest.Entry{}
-	for _, source := range sources {
-		sourcesByID[s.getSavedDirectoryID(source.Path)] = source
-	}
+func (s *moveSearch) matchInodes(sourcesByID map[snapshot.DirectoryID]manifest.Entry) (copiedUp []copiedUpFile) {
 	var candidates []candidateMove
 	for c := range s.changes.all() {
 		if c.after.Kind != manifest.File {
@@ -197,7 +204,8 @@ type copiedUpFile struct {
 }
 
 // matchCopiedUp gives each such file at a new path a source, because it was moved for certain. Of those that its time allows, it takes one that keeps it saved.
-// A file in place of a saved one needs the time of a source and not its own. If its time decides nothing, it needs the name of a deleted file.
+// A file in place of a saved one needs the time of a source and not its own. If its time decides nothing,
+// it needs the name of a deleted file that the time allows.
 func (s *moveSearch) matchCopiedUp(files []copiedUpFile) {
 	var deleted, replaced, outputs []string
 	for _, source := range s.unmatchedByInode {
@@ -221,34 +229,50 @@ func (s *moveSearch) matchCopiedUp(files []copiedUpFile) {
 	}
 	for _, file := range files {
 		target, source := file.after.Path, sourcesByTime[file.baseModifiedNanos]
-		hasOwnTime := file.baseModifiedNanos == getBaseTime(target) || file.baseModifiedNanos == file.before.ModifiedNanos
+		namesake := deletedByName[path.Base(target)]
 		switch _, isMoved := s.moves[target]; {
 		case isMoved || len(sources) == 0:
 			continue
 		case file.before.Kind != manifest.File:
 			source = cmp.Or(source, sources[0])
-		case hasOwnTime && source == "":
-		case hasOwnTime || source == "":
-			source = deletedByName[path.Base(target)]
+		case s.isOwnTime(target, file.baseModifiedNanos):
+			if source = ""; s.isOwnTime(namesake, file.baseModifiedNanos) {
+				source = namesake
+			}
+		case source == "":
+			source = namesake
 		}
 		if source != "" {
 			s.moves[target], s.isGuessed[target] = source, true
 		}
 	}
 	if slices.ContainsFunc(files, func(file copiedUpFile) bool { return file.hasHardLinks && s.isGuessed[file.after.Path] }) {
-		s.removeHardLinks()
+		s.removeHardLinks(files)
 	}
 }
 
 // removeHardLinks removes the targets of matchCopiedUp that are only links: all of an inode that is still at its saved path,
 // and the covered ones of an inode that is saved at an uncovered path.
-func (s *moveSearch) removeHardLinks() {
+func (s *moveSearch) removeHardLinks(files []copiedUpFile) {
+	hasOtherTime := map[string]bool{}
+	for _, file := range files {
+		hasOtherTime[file.after.Path] = !s.isOwnTime(file.after.Path, file.baseModifiedNanos)
+	}
+	// An output may be omitted, so it does not stand for a source that was linked there. Content can identify a deleted source, but not a replaced one.
+	isSavedPath := func(path, source string) bool {
+		mayBeLink := s.isOutput(path) && !s.isOutput(source) && (hasOtherTime[path] || s.capture.Tree.Get(source).Kind == manifest.File)
+		return !s.isGuessed[path] && s.savedTree.Get(path).Kind == manifest.File && !mayBeLink
+	}
 	isCovered := func(path string) bool {
 		c, _ := s.changes.find(path)
 		return s.isCovered(c)
 	}
 	for _, paths := range s.capture.GroupPathsByInode() {
-		isAtSavedPath := slices.ContainsFunc(paths, func(path string) bool { return !s.isGuessed[path] && s.savedTree.Get(path).Kind == manifest.File })
+		index := slices.IndexFunc(paths, func(path string) bool { return s.isGuessed[path] })
+		if index < 0 {
+			continue
+		}
+		isAtSavedPath := slices.ContainsFunc(paths, func(path string) bool { return isSavedPath(path, s.moves[paths[index]]) })
 		hasUncoveredTarget := slices.ContainsFunc(paths, func(path string) bool { return s.isGuessed[path] && !isCovered(path) })
 		for _, path := range paths {
 			if s.isGuessed[path] && (isAtSavedPath || hasUncoveredTarget && isCovered(path)) {

@@ -1,0 +1,14 @@
+# An edited file at a moved file's path hid the move
+
+**Found by** an independent tester (a model), on the overlay backend. After `echo edit >> draft`, a commit, and `mv report old/report; mv draft report` with `old/` excluded,
+the next commit exited 0 without `old/report`. With regenerable targets, the first commit was unnecessary.
+
+**Cause.** `isInPlace` took any copied-up file with one link for the saved file of its path, so `report` was no source.
+
+**Fix.** Such a file must also have that path's time in the base, and not the ID of another saved file.
+
+**Not covered.** If a source and an output had one time in the base, and the run writes both in place, moves the source among the outputs and the output to the source's path, that still looks like a rotated output.
+
+**Cost.** A commit examines the excluded directories also after the run has edited a file of the base and set its access time. Not measured.
+
+**Test.** `TestMovedFileIsSavedBesideOtherEditedFiles` in `test/writeback`.
