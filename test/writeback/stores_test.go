@@ -299,6 +299,22 @@ func TestReplacedDirectory(t *testing.T) {
 			second.rebase(chooseOurs("array"))
 			require.Equal(t, expected, second.readFiles())
 		},
+		"a choice below it drops no other change": func(t *testing.T, cluster *testcluster.Cluster) {
+			const replace, edit = replaceArray + "echo 3 > array/c/3", "echo int8 > array/type; " + addChunk
+			for _, scripts := range [][2]string{{replace, edit}, {edit, replace}} {
+				w := newWorkspace(t, cluster, createArray)
+				r := w.mount(0, scripts[0])
+				w.change(scripts[1])
+				expected := r.readFiles()
+				for _, options := range []client.RebaseOptions{
+					chooseOurs("array/type"), chooseTheirs("array/type"), {Ours: []string{"."}, Theirs: []string{"array/type"}},
+				} {
+					require.Contains(t, listConflictPaths(r.failRebase(options)), "array")
+				}
+				r.rebase(client.RebaseOptions{Ours: listConflictPaths(r.failRebase(client.RebaseOptions{}))})
+				require.Equal(t, expected, r.readFiles())
+			}
+		},
 		"across commits and rebases": func(t *testing.T, cluster *testcluster.Cluster) {
 			for _, replace := range []func(*run){
 				func(r *run) { r.execute(replaceArray).rebase(client.RebaseOptions{}) },

@@ -45,6 +45,7 @@ func (m *merger) mergeGroups(ctx context.Context, changes changeList, replacedHe
 }
 
 func (g groupMerger) mergeGroup(ctx context.Context, group *pathrules.Group, reason string) error {
+	original := group
 	group, ownPaths, upstreamPaths := g.expandGroup(group)
 	paths := slices.Compact(slices.Sorted(slices.Values(slices.Concat(ownPaths, upstreamPaths))))
 	if len(paths) == 0 || g.isDecided[paths[0]] {
@@ -53,6 +54,9 @@ func (g groupMerger) mergeGroup(ctx context.Context, group *pathrules.Group, rea
 	choice, err := g.findGroupChoice(group, paths)
 	if err != nil {
 		return err
+	}
+	if reason == reasonReplaced && len(upstreamPaths) > 0 {
+		choice = g.checkDirectoryChoice(manifest.GetPrefix(original.Directory)+original.Names[0], choice, ownPaths, upstreamPaths)
 	}
 	for _, path := range paths {
 		g.choices[group.FindRoot(path)] = choice // For mergeStructure.
@@ -86,6 +90,22 @@ func (g groupMerger) mergeGroup(ctx context.Context, group *pathrules.Group, rea
 		}
 	}
 	return nil
+}
+
+// checkDirectoryChoice returns the choice for a replaced directory, or neither and adds a conflict if that would drop a change which it does not cover.
+func (g groupMerger) checkDirectoryChoice(directory string, choice side, ownPaths, upstreamPaths []string) side {
+	if choice == neither || choice == g.getChoice(directory) {
+		return choice
+	}
+	droppedPaths := upstreamPaths
+	if choice == theirs {
+		droppedPaths = ownPaths
+	}
+	if slices.ContainsFunc(droppedPaths, func(path string) bool { return g.getChoice(path) != choice }) {
+		g.unresolved[directory] = "one side deleted it and created it again; --ours or --theirs for a path below it needs the same for it too"
+		return neither
+	}
+	return choice
 }
 
 // expandGroup joins group with the groups that share a changed path with it, and lists the paths that each side changed there.
