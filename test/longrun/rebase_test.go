@@ -36,6 +36,15 @@ var rebaseScripts = map[string]string{
 		snapws unmount m
 		equals "$(ls -A | grep -c snapws- || true)" 0`,
 
+	"EndsAReplacementWithEqualContent": createMount + `
+		cp -a m/deleted m/copy; rm -r m/deleted; mv m/copy m/deleted
+		upstream 'echo 2 >other'; snapws rebase m --live
+		upstream 'echo 2 >deleted/deep/theirs'
+		echo 2 >m/deleted/deep/ours; snapws commit m
+		# A later replacement still counts.
+		rm -r m/deleted; mkdir m/deleted; echo 3 >m/deleted/new
+		fails conflict snapws commit m`,
+
 	"BadRequestsAreRefused": `
 		snapws create $WS; snapws mount $WS plain
 		fails invalid_argument snapws rebase plain --live

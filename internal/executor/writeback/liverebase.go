@@ -31,6 +31,8 @@ type LivePlan struct {
 	localTimes []*pb.SavedPath
 	// isChanged has the paths that differ between From and To, other than by a directory's time. isAncestor has the other directories that are touched.
 	isChanged, isAncestor map[string]bool
+	// recreatedDirectories are the captured directories that have another ID than the saved ones.
+	recreatedDirectories []string
 	// groups are the atomic groups and Git directories of those paths.
 	groups []*pathrules.Group
 	// GroupFiles are the mount's files in those atomic groups. A program that has one open would miss the change of another.
@@ -99,6 +101,7 @@ func (l *CommitState) PlanLiveRebase(
 	}
 	if p.localTimes, err = l.orderRebaseTimes(ctx, p.RebasePlan, capture, p.head); err == nil {
 		p.findTarget()
+		p.findRecreatedDirectories()
 		err = p.findGroups(ctx)
 	}
 	if err != nil {
@@ -148,6 +151,14 @@ func (p *LivePlan) findTarget() {
 		}
 	}
 	p.To = p.From.Apply(changes)
+}
+
+// findRecreatedDirectories reads the IDs of all scanned directories, so it must precede the freeze of the run.
+func (p *LivePlan) findRecreatedDirectories() {
+	p.recreatedDirectories = slices.DeleteFunc(p.capture.ListScannedDirectories(), func(path string) bool {
+		return p.From.Get(path).Kind != manifest.Directory || p.state.savedTree.Get(path).Kind != manifest.Directory ||
+			p.capture.GetDirectoryID(path) == p.state.getSavedDirectoryID(path)
+	})
 }
 
 func (p *LivePlan) addAncestors(path string) {
@@ -221,9 +232,12 @@ func (p *LivePlan) CheckCurrent(ctx context.Context) error {
 }
 
 // listAdoptedDirectories returns the directories that the run put in place of saved ones, and that count as those from now on:
-// the ones that the rebase writes to or found replaced, unless the run's changes still replace them.
+// all of them, as after a plain rebase, unless the run's changes still replace them.
 func (p *LivePlan) listAdoptedDirectories() map[string]snapshot.DirectoryID {
 	head, candidates, isStillReplaced := p.head.Tree(), maps.Clone(p.isAncestor), map[string]bool{}
+	for _, directory := range p.recreatedDirectories {
+		candidates[directory] = true
+	}
 	for _, directory := range p.replacedDirectories {
 		candidates[directory], isStillReplaced[directory] = true, slices.ContainsFunc(p.Changes, func(c manifest.Entry) bool {
 			return manifest.IsWithin(c.Path, directory) && !c.HasSameContent(head.Get(c.Path))
