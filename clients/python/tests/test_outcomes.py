@@ -245,3 +245,35 @@ def test_kept_mount_loses_its_ttl_although_that_call_fails(client, workspace, mo
         write_output(mount)
     mount.get_status()
     assert [info.ttl for info in client.list_mounts()] == [None]
+
+
+@pytest.mark.parametrize("is_run", [False, True])
+def test_cancellation_does_not_wait_for_a_silent_executor(client, socket, workspace, tmp_path, monkeypatch, is_run):
+    monkeypatch.setattr(_protocol, "_CLEANUP_SECONDS", 120.0)
+    monkeypatch.chdir(tmp_path)
+    link = tmp_path / "executor"
+    link.symlink_to(socket)
+    async_client = snapws.AsyncClient(link)
+
+    async def silence_and_cancel(_mount):
+        link.unlink()
+        link.symlink_to("silent")
+        asyncio.current_task().cancel()
+        await asyncio.Event().wait()
+
+    async def cancel_in_block():
+        async with async_client.mount(workspace) as mount:
+            await silence_and_cancel(mount)
+
+    async def get_cancellation():
+        with pytest.raises(asyncio.CancelledError) as failure:
+            await (async_client.run(workspace, silence_and_cancel) if is_run else cancel_in_block())
+        return failure.value
+
+    with sockets.socket(sockets.AF_UNIX) as listener:
+        listener.bind("silent")
+        listener.listen()
+        start = time.monotonic()
+        cancellation = asyncio.run(get_cancellation())
+    assert time.monotonic() - start < _protocol._CLEANUP_SECONDS
+    assert cancellation.kept_path in [mount.path for mount in client.list_mounts()]

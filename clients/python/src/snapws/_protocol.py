@@ -37,6 +37,9 @@ MAX_WAIT_SECONDS = 3600.0
 _CLEANUP_SECONDS = 5.0
 """Bounds the clean-up after a cancellation or an interrupt."""
 _PROBE_SECONDS = 1.0
+_STALL_SECONDS = 2.0
+"""How long a probe stays unanswered before the clean-up after a cancellation stops waiting."""
+_STALL_POLL_SECONDS = 0.2
 _MAX_NANOSECONDS = 2**63 - 1
 
 _SYSTEM_SOCKET = Path("/run/snapws/executor.sock")
@@ -173,6 +176,7 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
     deadline = time.monotonic() + settings.timeout
     resume: Callable[[Any], Any] = operation.send
     outcome: object = None
+    stall_detector = _StallDetector(settings.socket_path)
     while True:
         try:
             step = resume(outcome)
@@ -187,7 +191,8 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
             elif isinstance(step, ReadSettings):
                 outcome = settings
             elif isinstance(step, Shielded):
-                outcome = yield from _run_shielded(settings, step)
+                with contextlib.closing(stall_detector):
+                    outcome = yield from _run_shielded(settings, step, stall_detector)
             else:
                 outcome = yield step
         except GeneratorExit:
@@ -196,7 +201,41 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
             resume, outcome = operation.throw, error
 
 
-def _run_shielded(settings: Settings, shielded: Shielded) -> Generator[Wait, bool, object]:
+class _StallDetector:
+    """Tells an executor that needs time for a clean-up from one that does not answer. It never blocks."""
+
+    def __init__(self, socket_path: str) -> None:
+        self._socket_path = socket_path
+        self._probe: Generator[Wait, bool, object] | None = None
+        self._probe_time, self._wait = -math.inf, Wait(0)
+        self._is_stalled = False
+
+    def poll_stall(self) -> bool:
+        """Advance the probe, and return whether one has been unanswered for _STALL_SECONDS."""
+        now = time.monotonic()
+        if self._is_stalled or (self._probe is None and now - self._probe_time < _STALL_POLL_SECONDS):
+            return self._is_stalled
+        try:
+            if self._probe is None:
+                self._probe = _Exchange(Settings(self._socket_path), Call("GetProgress", {}), math.inf).run()
+                self._probe_time, self._wait = now, next(self._probe)
+            while replace(self._wait, seconds=0).block():
+                self._wait = self._probe.send(True)
+            self._is_stalled = now - self._probe_time > _STALL_SECONDS
+        except (StopIteration, errors.SnapwsError):  # An error is an answer too.
+            self._probe = None
+        return self._is_stalled
+
+    def close(self) -> None:
+        """End the probe. A stall stays known."""
+        if self._probe:
+            self._probe.close()
+            self._probe = None
+
+
+def _run_shielded(
+    settings: Settings, shielded: Shielded, stall_detector: _StallDetector
+) -> Generator[Wait, bool, object]:
     cause = shielded.cause
     interruption = None if isinstance(cause, Exception) else cause
     deadline, timeout = math.inf, settings.timeout
@@ -208,7 +247,11 @@ def _run_shielded(settings: Settings, shielded: Shielded) -> Generator[Wait, boo
         step = next(steps)
         while True:
             wait, remaining_seconds = cast(Wait, step), deadline - time.monotonic()
+            is_stalled = False
             try:
+                if interruption:
+                    is_stalled = stall_detector.poll_stall()
+                    remaining_seconds = 0 if is_stalled else min(remaining_seconds, _STALL_POLL_SECONDS)
                 is_ready = yield replace(wait, seconds=min(wait.seconds, remaining_seconds))
             except GeneratorExit:
                 raise
@@ -219,7 +262,8 @@ def _run_shielded(settings: Settings, shielded: Shielded) -> Generator[Wait, boo
             if is_ready or remaining_seconds > 0:
                 step = steps.send(is_ready)
             else:
-                step = steps.throw(errors.UnavailableError(f"the clean-up took over {_CLEANUP_SECONDS} s"))
+                reason = "the executor is silent" if is_stalled else f"the clean-up took over {_CLEANUP_SECONDS} s"
+                step = steps.throw(errors.UnavailableError(reason))
     except StopIteration as end:
         if interruption is None or interruption is cause:
             return end.value
