@@ -79,7 +79,7 @@ func testTarMembers(t *testing.T, f *fixture) {
 	result, err := f.createFromTar(buildArchive(t,
 		tar.Header{Name: "a/b/file", Mode: 0o640, PAXRecords: map[string]string{"SCHILY.xattr.user.x": "1"}},
 		tar.Header{Name: "hard", Typeflag: tar.TypeLink, Linkname: "./a/b/file"},
-		tar.Header{Name: "fifo", Typeflag: tar.TypeFifo},
+		tar.Header{Name: "pipes/fifo", Typeflag: tar.TypeFifo},
 		tar.Header{Name: "twice"}, tar.Header{Name: "./twice"},
 		tar.Header{Name: "replaced"}, tar.Header{Name: "replaced", Typeflag: tar.TypeFifo},
 		tar.Header{Name: "second-name", Typeflag: tar.TypeLink, Linkname: "replaced"},
@@ -91,8 +91,8 @@ func testTarMembers(t *testing.T, f *fixture) {
 	for _, path := range result.Skipped {
 		skipped = append(skipped, path.Path)
 	}
-	assert.Equal(t, []string{"a/b/file", "fifo", "hard", "old", "replaced", "second-name"}, skipped)
-	assert.Equal(t, []string{"a", "a/b", "a/b/file", "hard", "old", "twice"}, f.listPaths("", client.ListOptions{Recursive: true}))
+	assert.Equal(t, []string{"a/b/file", "hard", "old", "pipes/fifo", "replaced", "second-name"}, skipped)
+	assert.Equal(t, []string{"a", "a/b", "a/b/file", "hard", "old", "pipes", "twice"}, f.listPaths("", client.ListOptions{Recursive: true}))
 	f.requireContent("hard", "a/b/file")
 	f.requireContent("twice", "./twice")
 	_, err = f.createFromTar(make([]byte, 8<<20))
@@ -114,6 +114,7 @@ func testTarRefusals(t *testing.T, f *fixture) {
 		{buildArchive(t, tar.Header{Name: "l", Typeflag: tar.TypeLink, Linkname: "../x"}), "no earlier file of the archive"},
 		{buildArchive(t, tar.Header{Name: "a/b"}, tar.Header{Name: "a"}), `below the file "a"`},
 		{buildArchive(t, tar.Header{Name: "a/b"}, tar.Header{Name: "a", Typeflag: tar.TypeFifo}), `below the FIFO "a"`},
+		{buildArchive(t, tar.Header{Name: "a"}, tar.Header{Name: "a/b", Typeflag: tar.TypeFifo}), `below the file "a"`},
 		{nil, "end-of-archive marker"},
 		{valid[:1024], "end-of-archive marker"},
 		{valid[:512], "unexpected EOF"},

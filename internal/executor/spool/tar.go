@@ -226,7 +226,9 @@ func (a *archiveReader) addSkippedAttributes(name string, records map[string]str
 // addParents adds the directories that the archive omits, and refuses a member whose parent is of another kind.
 func (a *archiveReader) addParents() error {
 	nowNanos := time.Now().UnixNano()
-	for _, name := range slices.Sorted(maps.Keys(a.entries)) {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(a.entries)), maps.Keys(a.specialReasons))
+	slices.Sort(names)
+	for _, name := range names {
 		for ancestor := range manifest.Ancestors(name) {
 			kind := a.entries[ancestor].Kind
 			if ancestor == "" || kind == manifest.Directory {
