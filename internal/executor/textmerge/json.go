@@ -94,31 +94,47 @@ func mergeJSONObjects(keyPath []string, baseText, ourText, theirText string) (st
 }
 
 // mergeKeyOrder returns the keys of both sides, with the reorderings of both.
-// A key that only the other side has goes before the key that follows it there.
 func mergeKeyOrder(base, ours, theirs *jsonObject) []string {
 	primary, secondary := theirs, ours
 	if theirs.hasOrderOf(base) && !ours.hasOrderOf(base) {
 		primary, secondary = ours, theirs
 	}
-	precedingKeys := map[string][]string{}
-	var pending, keys []string
-	for _, key := range secondary.keys {
-		if _, ok := primary.members[key]; ok {
-			precedingKeys[key], pending = pending, nil
-		} else {
-			pending = append(pending, key)
-		}
-	}
-	for _, key := range primary.applyReordering(base, secondary) {
-		keys = append(append(keys, precedingKeys[key]...), key)
-	}
+	keys := secondary.insertMissingKeys(primary.applyReordering(base, secondary))
 	// Both sides deleting a key is a change of one value, so those keys are merged too.
 	for _, key := range base.keys {
 		if ours.members[key].value == "" && theirs.members[key].value == "" {
 			keys = append(keys, key)
 		}
 	}
-	return append(keys, pending...)
+	return keys
+}
+
+// insertMissingKeys returns keys with the object's other keys added. Each of those follows as many shared keys as in the object,
+// as far as that keeps it between its two shared neighbors. If keys has those reversed, it goes before its successor.
+func (o *jsonObject) insertMissingKeys(keys []string) []string {
+	var sharedKeys, pending, merged []string
+	ranks := map[string]int{}
+	for _, key := range keys {
+		if _, ok := o.members[key]; ok {
+			ranks[key], sharedKeys = len(sharedKeys), append(sharedKeys, key)
+		}
+	}
+	precedingKeys := map[string][]string{}
+	sharedCount, predecessorRank := 0, -1
+	for _, key := range o.keys {
+		rank, isShared := ranks[key]
+		if !isShared {
+			pending = append(pending, key)
+			continue
+		}
+		nextKey := sharedKeys[min(max(sharedCount, predecessorRank+1), rank)]
+		precedingKeys[nextKey] = append(precedingKeys[nextKey], pending...)
+		pending, sharedCount, predecessorRank = nil, sharedCount+1, rank
+	}
+	for _, key := range keys {
+		merged = append(append(merged, precedingKeys[key]...), key)
+	}
+	return append(merged, pending...)
 }
 
 // applyReordering returns the object's keys, in which each pair that other has reversed since base is reversed too.
@@ -128,10 +144,9 @@ func (o *jsonObject) applyReordering(base, other *jsonObject) []string {
 		return o.keys
 	}
 	var sharedKeys []string
-	var indexes []int
-	for index, key := range o.keys {
+	for _, key := range o.keys {
 		if base.members[key].value != "" && other.members[key].value != "" {
-			sharedKeys, indexes = append(sharedKeys, key), append(indexes, index)
+			sharedKeys = append(sharedKeys, key)
 		}
 	}
 	slices.SortStableFunc(sharedKeys, func(first, second string) int {
@@ -140,11 +155,7 @@ func (o *jsonObject) applyReordering(base, other *jsonObject) []string {
 		}
 		return o.compareKeys(first, second)
 	})
-	keys := slices.Clone(o.keys)
-	for rank, key := range sharedKeys {
-		keys[indexes[rank]] = key
-	}
-	return keys
+	return o.insertMissingKeys(sharedKeys)
 }
 
 func (o *jsonObject) compareKeys(first, second string) int {

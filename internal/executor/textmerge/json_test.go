@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,6 +41,22 @@ func TestMergeJSON(t *testing.T) {
 		} else {
 			require.NoError(t, err, test.name)
 			require.Equal(t, test.expected, string(merged), test.name)
+		}
+	}
+}
+
+func TestMergeJSONKeepsThePositionOfAnAddedKey(t *testing.T) {
+	encodeObject := func(keys string) []byte {
+		return []byte(`{"` + strings.Join(strings.Split(keys, ""), `":1,"`) + `":1}`)
+	}
+	for _, test := range []struct{ first, second, expected string }{
+		{"eabcd", "acbxde", "eacbxd"}, {"bcdea", "abxyced", "bxyceda"}, {"abced", "bacxde", "bacxed"},
+		{"eabcd", "xacbdey", "xeacbdy"}, {"eabcd", "abcxde", "eabcxd"}, {"abced", "abcxde", "abcxed"}, {"eacd", "bacxde", "eacxd"},
+	} {
+		for _, sides := range [][2]string{{test.first, test.second}, {test.second, test.first}} {
+			merged, err := MergeJSON(encodeObject("abcde"), encodeObject(sides[0]), encodeObject(sides[1]))
+			require.NoError(t, err, sides)
+			assert.Equal(t, string(encodeObject(test.expected)), string(merged), sides)
 		}
 	}
 }
