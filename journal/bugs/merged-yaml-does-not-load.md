@@ -13,6 +13,10 @@ Keys are compared by name and not by path, since a renamed parent or a shifted a
 The check was also off for files that only Go's parsers refuse. It now substitutes YAML's escapes of a slash or a surrogate, and TOML's numbers beyond 64 bits, in the text that it parses.
 That costs a parse of the base if the result has duplicates, and a regular expression's pass over TOML (not measured).
 
-**Not covered.** The check is off for a side that the parser refuses for any other reason, such as a template.
+**Third fix.** An independent tester (a model) merged the keys `true` and `True`, `null` and `~`, and `1` and `0x1`, which were compared only by their text. A key that is no string is now also compared by its value,
+with the booleans of YAML 1.1, and an alias by its anchor's scalar. So `on` conflicts with a new `yes`, which only PyYAML and other loaders of 1.1 take for one key.
+The same tester turned the TOML check off with `1.5e1_000`, whose exponent is now substituted too.
 
-**Tests.** `TestMergeKeepsTheFormat` in `internal/executor/textmerge`, and `TestMergeRefusesANewDuplicateBesideARemovedOne` in `test/writeback`.
+**Not covered.** YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only by their text. The check is off for a side that the parser refuses for any other reason, such as a template.
+
+**Tests.** `TestMergeKeepsTheFormat` and `TestMergeComparesYAMLKeysByValue` in `internal/executor/textmerge`, and `TestMergeRefusesANewDuplicateBesideARemovedOne` in `test/writeback`.

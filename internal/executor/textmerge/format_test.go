@@ -28,6 +28,7 @@ func TestMergeKeepsTheFormat(t *testing.T) {
 		{"surrogates.yaml", `a: "\ud83d\uDE00"` + "\n", "k: 1\n" + `a: "\ud83d\uDE00"` + "\n", `a: "\ud83d\uDE00"` + "\nk: 2\n", "a duplicated key"},
 		{"numbers.toml", largeNumbers, "k=1\n" + largeNumbers, largeNumbers + "k=2\n", "not be valid TOML"},
 		{"number-keys.toml", largeNumbers, "18446744073709551616=1\n" + largeNumbers, largeNumbers + "18446744073709551617=2\n", ""},
+		{"exponent.toml", "a=1.5e1_000\n", "k=1\na=1.5e1_000\n", "a=1.5e1_000\nk=2\n", "not be valid TOML"},
 		{"header.csv", "", "id\n1\n", "name\nx\n", "header"},
 		{"header.tsv", "1\n", "id\n1\n", "id\n1\n", "header"},
 		{"column.csv", "a\n\n", "a,b\n\n", "a\n\n1\n", "numbers of fields"},
@@ -42,6 +43,26 @@ func TestMergeKeepsTheFormat(t *testing.T) {
 		} else {
 			require.ErrorContains(t, err, test.expectedError, test.path)
 		}
+	}
+}
+
+func TestMergeComparesYAMLKeysByValue(t *testing.T) {
+	mergeKeys := func(keys [2]string) error {
+		const base = "a: &anchor k\n"
+		_, err := Merge("a.yaml", []byte(base+"b: 1\n"), []byte(base+keys[0]+" : 1\nb: 1\n"), []byte(base+"b: 1\n"+keys[1]+" : 2\n"), false)
+		return err
+	}
+	for _, keys := range [][2]string{
+		{"true", "True"}, {"null", "~"}, {"1", "0x1"}, {"1000", "1_000"}, {"3.1", "3.10"}, {"on", "Yes"}, {"off", "false"},
+		{"1", `"1"`}, {"1", `!!int "0x1"`}, {"2001-01-02T03:00:00Z", "2001-01-02T04:00:00+01:00"}, {"k", "*anchor"},
+	} {
+		require.ErrorContains(t, mergeKeys(keys), "a duplicated key", keys)
+	}
+	for _, keys := range [][2]string{
+		{"true", "false"}, {"on", "off"}, {"k", "K"}, {"y", "yes"}, {"true", `"True"`}, {"on", `"yes"`}, {`"3.1"`, "3.10"}, {"008", "010"},
+		{"100000000000000000001", "100000000000000000002"}, {"!!int x", "!!int z"},
+	} {
+		require.NoError(t, mergeKeys(keys), keys)
 	}
 }
 
