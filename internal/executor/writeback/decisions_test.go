@@ -188,6 +188,7 @@ func TestRequiredPaths(t *testing.T) {
 		"**/*.toml":      {{"", "**/*.toml"}},
 		"v1/d/l*":        {{"v1/d", "l*"}, {path: "v1/d/link"}, {path: "v2/config"}},
 		"c*/config":      {{"", "c*/config"}, {path: "current"}, {path: "v1"}, {path: "v2/config"}},
+		"c*/d/[a].toml":  {{"", "c*/d/[a].toml"}, {path: "c*/d/[a].toml"}, {path: "current"}, {path: "v1"}, {path: "v2/config"}},
 		"venv/python":    nil, "loop": nil, "up/x": nil, "*.yaml": nil, "absent/*": nil, "c*/absent": nil, "a[": nil,
 	} {
 		scopes, err := resolveRequiredPaths(l.savedTree, l.savedTree, [][]byte{[]byte(path)})

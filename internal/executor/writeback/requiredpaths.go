@@ -26,6 +26,8 @@ type pathResolver struct {
 	// argument is the path that is being resolved, and stepCount counts the entries visited for all of them.
 	argument  string
 	stepCount int
+	// isCaptured says that the mount has argument as a literal path.
+	isCaptured bool
 	// isFollowed has the links that a glob or a directory covered, and isCovered the paths that a scope covers as a whole.
 	isFollowed, isCovered map[string]bool
 	// endsAtAbsent says that a path, other than a followed link's, does not exist.
@@ -33,16 +35,14 @@ type pathResolver struct {
 }
 
 // resolveRequiredPaths returns the scopes of paths in saved. Each covers the symbolic links on its way, and what they lead to.
-// A path with a metacharacter is a glob unless saved or captured has it.
+// A name with a metacharacter starts a glob. If saved or captured has that name, it does so only with * or ?, and needs no match.
 func resolveRequiredPaths(saved, captured manifest.Tree, paths [][]byte) ([]scope, error) {
 	r := &pathResolver{tree: saved, isFollowed: map[string]bool{}, isCovered: map[string]bool{}}
 	for _, path := range paths {
 		r.argument = string(path)
-		names, patternCount := strings.Split(r.argument, "/"), 0
-		if !captured.Get(r.argument).Exists() {
-			patternCount = len(names)
-		}
-		problem, err := r.resolvePath("", names, patternCount)
+		r.isCaptured = captured.Get(r.argument).Exists()
+		names := strings.Split(r.argument, "/")
+		problem, err := r.resolvePath("", names, len(names))
 		if problem != "" {
 			return nil, apierror.New(apierror.InvalidArgument, "the precondition %q %s", r.argument, problem)
 		} else if err != nil {
@@ -65,16 +65,19 @@ func (r *pathResolver) resolvePath(directory string, names []string, patternCoun
 	for linkCount := 0; len(names) > 0; {
 		name := names[0]
 		entry := r.tree.Get(manifest.JoinPath(directory, name))
-		if len(names) <= patternCount && !pathglob.IsLiteral(name) && !entry.Exists() {
-			matchCount, err := r.resolveGlob(directory, strings.Join(names, "/"))
-			if matchCount == 0 && err == nil {
-				return problemNoMatch, nil
+		if len(names) <= patternCount && !pathglob.IsLiteral(name) {
+			pattern, isPresent := strings.Join(names, "/"), entry.Exists() || r.isCaptured
+			// A shell passes on a wildcard without a match, so a file can have such a name by accident.
+			if !isPresent || strings.ContainsAny(name, "*?") && isValidGlob(pattern) {
+				switch matchCount, err := r.resolveGlob(directory, pattern); {
+				case err != nil:
+					return "", err
+				case matchCount > 0:
+					return "", r.coverLiteralNames(directory, names)
+				case !isPresent:
+					return problemNoMatch, nil
+				}
 			}
-			// Another commit may create the literal name, which a glob with these metacharacters does not match.
-			if strings.ContainsAny(name, `[{\`) && manifest.ValidatePath(entry.Path) == nil {
-				r.isCovered[entry.Path] = true
-			}
-			return "", err
 		}
 		names = names[1:]
 		patternCount = min(patternCount, len(names))
@@ -94,7 +97,7 @@ func (r *pathResolver) resolvePath(directory string, names []string, patternCoun
 				return "has a loop of symbolic links", nil
 			}
 			names = append(strings.Split(entry.Target, "/"), names...)
-		case !pathglob.IsLiteral(strings.Join(names[len(names)-patternCount:], "/")):
+		case !r.isCaptured && !pathglob.IsLiteral(strings.Join(names[len(names)-patternCount:], "/")):
 			return problemNoMatch, nil
 		case slices.Contains(names, "..") && manifest.ValidatePath(manifest.JoinPath(directory, name)) == nil:
 			// The run may have created this directory.
@@ -116,6 +119,32 @@ func (r *pathResolver) resolvePath(directory string, names []string, patternCoun
 	}
 	r.isCovered[directory] = true
 	return "", r.followLinksBelow(directory)
+}
+
+func isValidGlob(pattern string) bool {
+	_, err := pathglob.Compile(pattern)
+	return err == nil
+}
+
+// coverLiteralNames covers what the glob of names leads to if its classes, alternatives and escapes are literal, since they do not match their own text.
+func (r *pathResolver) coverLiteralNames(directory string, names []string) error {
+	const metacharacters = `[{\`
+	pattern := strings.Join(names, "/")
+	if isValidPath := manifest.ValidatePath(manifest.JoinPath(directory, pattern)) == nil; !isValidPath || !strings.ContainsAny(pattern, metacharacters) {
+		return nil
+	}
+	prefix := directory
+	for index, name := range names {
+		prefix = manifest.JoinPath(prefix, name)
+		if rest := strings.Join(names[index+1:], "/"); strings.ContainsAny(name, metacharacters) && !pathglob.IsLiteral(rest) && isValidGlob(rest) {
+			r.scopes = append(r.scopes, scope{prefix, rest})
+		}
+	}
+	// The glob has a match, so the literal path need not exist or stay in the mount.
+	endsAtAbsent := r.endsAtAbsent
+	_, err := r.resolvePath(directory, names, 0)
+	r.endsAtAbsent = endsAtAbsent
+	return err
 }
 
 // resolveGlob covers the matches of pattern below directory, those that appear later too.
