@@ -470,8 +470,10 @@ type Pack struct {
 	// Set by apply: incremented by each change of this record.
 	Version uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// Set by apply: the log index and clock at which the pack entered the catalog.
-	WrittenIndex  uint64 `protobuf:"varint,9,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
-	WrittenClock  int64  `protobuf:"varint,10,opt,name=written_clock,json=writtenClock,proto3" json:"written_clock,omitempty"`
+	WrittenIndex uint64 `protobuf:"varint,9,opt,name=written_index,json=writtenIndex,proto3" json:"written_index,omitempty"`
+	WrittenClock int64  `protobuf:"varint,10,opt,name=written_clock,json=writtenClock,proto3" json:"written_clock,omitempty"`
+	// Set by a restore: the record has no shards, and stands for the frames that a backup could not salvage from another pack.
+	IsLostPart    bool `protobuf:"varint,11,opt,name=is_lost_part,json=isLostPart,proto3" json:"is_lost_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *Pack) GetWrittenClock() int64 {
 	return 0
 }
 
+func (x *Pack) GetIsLostPart() bool {
+	if x != nil {
+		return x.IsLostPart
+	}
+	return false
+}
+
 var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
@@ -613,7 +622,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x04R\x06bootId\x12!\n" +
-	"\fstored_clock\x18\x04 \x01(\x03R\vstoredClock\"\xbc\x02\n" +
+	"\fstored_clock\x18\x04 \x01(\x03R\vstoredClock\"\xde\x02\n" +
 	"\x04Pack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\x12\x12\n" +
@@ -627,7 +636,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12#\n" +
 	"\rwritten_index\x18\t \x01(\x04R\fwrittenIndex\x12#\n" +
 	"\rwritten_clock\x18\n" +
-	" \x01(\x03R\fwrittenClock*]\n" +
+	" \x01(\x03R\fwrittenClock\x12 \n" +
+	"\fis_lost_part\x18\v \x01(\bR\n" +
+	"isLostPart*]\n" +
 	"\fMemberStatus\x12\x17\n" +
 	"\x13MEMBER_STATUS_VOTER\x10\x00\x12\x19\n" +
 	"\x15MEMBER_STATUS_JOINING\x10\x01\x12\x19\n" +

@@ -72,4 +72,22 @@ func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(contents[index], content))
 	}
+
+	later := t.TempDir()
+	summary = createBackup(t, restored, later)
+	require.Len(t, summary.LostPacks, 1)
+	output, exitCode = restored.RunCLI(restored.Executors[0], "backup", "verify", later)
+	require.Equal(t, 1, exitCode, output)
+	require.Contains(t, output, summary.LostPacks[0])
+
+	// The loss ends with the last generation that needs the missing chunk.
+	output, exitCode = restored.RunCLI(restored.Executors[0], "put", "ws", "1", "--delete", "--base-generation=1")
+	require.Zero(t, exitCode, output)
+	testcluster.WaitUntil(t, "collection drops the lost part", func() bool {
+		_, _ = restored.Executors[0].Client.Purge(t.Context(), "ws", 2) // It is busy until the put has released its pin.
+		return len(createBackup(t, restored, t.TempDir()).LostPacks) == 0
+	})
+	problems, err = restored.Executors[0].Client.Verify(t.Context(), "")
+	require.NoError(t, err)
+	require.Empty(t, problems)
 }

@@ -3,11 +3,14 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quillfern/snapws/internal/admin/objectstore"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/platform/progress"
 	"github.com/quillfern/snapws/internal/storage/consensus"
@@ -33,8 +36,13 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 		progress.From(ctx).Begin("restoring", 0)
 		transfers, ctx := errgroup.WithContext(ctx)
 		transfers.SetLimit(transferCount)
+		lostParts := map[id.Pack]*pb.Pack{}
 		placePack := func(source *pb.Pack) (*pb.Pack, error) {
+			originalSize, originalChunkCount := source.GetSize(), source.GetChunkCount()
 			object, isStored := locatePack(record, source)
+			if source.GetChunkCount() < originalChunkCount {
+				lostParts[id.Pack(source.GetId())] = newLostPart(source, originalSize-source.GetSize(), originalChunkCount-source.GetChunkCount())
+			}
 			if !isStored {
 				source.Shards = nil // It stays lost. The old holders' IDs name other nodes here.
 				return source, nil
@@ -62,10 +70,23 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 			if err != nil {
 				return err
 			}
-			return write(row.GetKey(), value)
+			partKey, partValue, err := state.DeriveLostPartRow(row.GetKey(), value, lostParts) // A pack's record precedes its references.
+			if err == nil && partKey != nil {
+				err = write(partKey, partValue)
+			}
+			return cmp.Or(err, write(row.GetKey(), value))
 		})
 		return cmp.Or(transfers.Wait(), loadErr, checkLogIndex(record, stateIndex))
 	})
+}
+
+// newLostPart returns the record that keeps the loss of a salvaged pack's frames visible to later backups. Every founder derives the same IDs.
+func newLostPart(salvaged *pb.Pack, size int64, chunkCount uint32) *pb.Pack {
+	hash := chunk.ComputeHash(fmt.Appendf(nil, "lost part %x %d", salvaged.GetId(), salvaged.GetChunkCount()))
+	return &pb.Pack{
+		Id: hash[:id.Size], LayoutId: hash[id.Size:], Size: max(size, 1), ChunkCount: chunkCount, DataShards: 1, IsLostPart: true,
+		Version: salvaged.GetVersion(), WrittenIndex: salvaged.GetWrittenIndex(), WrittenClock: salvaged.GetWrittenClock(),
+	}
 }
 
 func visitRows(ctx context.Context, store objectstore.Store, record *pb.BackupRecord, visit func(*pb.StateRow) error) error {

@@ -2,7 +2,9 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -50,4 +52,23 @@ func AdoptRow(key, value []byte, place func(*pb.Pack) (*pb.Pack, error)) (_ []by
 		return encodeRecord(record), nil
 	}
 	return value, nil
+}
+
+// DeriveLostPartRow returns the row that does for a pack's lost part what a row of VisitRows does for that pack, or a nil key.
+// lostParts is indexed by the pack's ID. Collection keeps such a part, like any lost pack, while a retained chunk is missing.
+func DeriveLostPartRow(key, value []byte, lostParts map[id.Pack]*pb.Pack) (partKey, partValue []byte, err error) {
+	defer catchFailure(&err)
+	isRecord := bytes.HasPrefix(key, makeKey(tablePack))
+	if !isRecord && !bytes.HasPrefix(key, makeKey(tablePackReference)) || len(key) < id.Size {
+		return nil, nil, nil
+	}
+	prefix := key[:len(key)-id.Size]
+	part := lostParts[id.Pack(key[len(prefix):])]
+	if part == nil {
+		return nil, nil, nil
+	}
+	if isRecord {
+		value = encodeRecord(&pb.PackRecord{Pack: part, ReferenceCount: decodeRecord[pb.PackRecord](value).GetReferenceCount()})
+	}
+	return slices.Concat(prefix, part.GetId()), value, nil
 }
