@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/semaphore"
 
@@ -39,6 +40,9 @@ func (s *service) guardVersion1(ctx context.Context, command *pb.Command) (finis
 		return nil, apierror.New(apierror.Busy, "other commits of the workspace are in progress: %w", err)
 	}
 	if err := s.readAtVersion1(ctx, func(view *state.View) error { return view.GuardVersion1Commit(command) }); err != nil {
+		if queued, ok := errors.AsType[*state.QueuedRefusalError](err); ok {
+			_, _ = s.appendCommand(context.WithoutCancel(ctx), queued.Command) // The sender repeats command, and its guard tries again.
+		}
 		lock.Release(1)
 		return nil, err
 	}

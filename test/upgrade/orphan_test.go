@@ -19,48 +19,66 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// publishOrphans sends a direct commit between two batches of a staged one. In generation 4 of "w", d/x has no parent, and e/x is below a file.
-func publishOrphans(t *testing.T, sender *node) {
+// A proposer sends commands for the workspace "w" as an executor would, one step at a time.
+type proposer struct {
+	t       *testing.T
+	storage *storageclient.Client
+}
+
+func newProposer(t *testing.T, sender *node) *proposer {
 	self, err := identity.Load(sender.IdentityDirectory)
 	require.NoError(t, err)
 	httpClient := transport.NewClient(self, identity.Storage)
-	defer httpClient.CloseIdleConnections()
+	t.Cleanup(httpClient.CloseIdleConnections)
 	storage, err := storageclient.New(self, httpClient)
 	require.NoError(t, err)
 	require.NoError(t, storage.Refresh(t.Context()))
-	newCommand := func(operation proto.Message) *pb.Command {
-		command := storage.NewCommand()
-		command.Operation = statetest.NewCommand(operation).Operation
-		return command
-	}
-	proposeOnce := func(command *pb.Command) *pb.Result {
-		response, err := storageclient.CallLeader(t.Context(), storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ProposeResponse, error) {
-			return api.Propose(ctx, &pb.ProposeRequest{Command: command})
-		})
-		require.NoError(t, err)
-		require.Nil(t, response.GetResult().GetError())
-		return response.GetResult()
-	}
-	openMount := func() *pb.Commit {
-		open := &pb.OpenMount{MountId: statetest.NewID(), Workspace: "w"}
-		return &pb.Commit{MountId: open.MountId, WorkspaceId: proposeOnce(newCommand(open)).GetWorkspace().GetId(), Payload: &pb.Payload{}}
-	}
-	direct, first := openMount(), openMount()
-	first.Payload.Delta, direct.Payload.Delta = statetest.NewDelta("d/", "e/"), statetest.NewDelta("d/", "d/x=1", "e/", "e/x=2")
-	proposeOnce(newCommand(first))
-	staged := openMount()
-	staged.Payload.StageId = statetest.NewID()
-	// The empty batches keep the stage unpublished if CallLeader repeats its first step.
-	for _, delta := range append([]*pb.Delta{statetest.NewDelta("-d", "e=3", "f=4")}, make([]*pb.Delta, 16)...) {
-		proposeOnce(newCommand(&pb.StageDelta{
-			StageId: staged.Payload.StageId, BatchIndex: staged.Payload.BatchCount, MountId: staged.MountId, WorkspaceId: staged.WorkspaceId, Delta: delta,
+	return &proposer{t, storage}
+}
+
+func (p *proposer) newCommand(operation proto.Message) *pb.Command {
+	command := p.storage.NewCommand()
+	command.Operation = statetest.NewCommand(operation).Operation
+	return command
+}
+
+func (p *proposer) proposeOnce(command *pb.Command) *pb.Result {
+	response, err := storageclient.CallLeader(p.t.Context(), p.storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ProposeResponse, error) {
+		return api.Propose(ctx, &pb.ProposeRequest{Command: command})
+	})
+	require.NoError(p.t, err)
+	require.Nil(p.t, response.GetResult().GetError())
+	return response.GetResult()
+}
+
+func (p *proposer) openMount() *pb.Commit {
+	open := &pb.OpenMount{MountId: statetest.NewID(), Workspace: "w"}
+	return &pb.Commit{MountId: open.MountId, WorkspaceId: p.proposeOnce(p.newCommand(open)).GetWorkspace().GetId(), Payload: &pb.Payload{}}
+}
+
+// stageBatches returns the command that publishes them.
+func (p *proposer) stageBatches(commit *pb.Commit, deltas ...*pb.Delta) *pb.Command {
+	commit.Payload.StageId = statetest.NewID()
+	for _, delta := range deltas {
+		p.proposeOnce(p.newCommand(&pb.StageDelta{
+			StageId: commit.Payload.StageId, BatchIndex: commit.Payload.BatchCount, MountId: commit.MountId, WorkspaceId: commit.WorkspaceId, Delta: delta,
 		}))
-		staged.Payload.BatchCount++
+		commit.Payload.BatchCount++
 	}
-	publication := newCommand(staged)
-	require.True(t, proposeOnce(publication).GetInProgress())
-	proposeOnce(newCommand(direct))
-	_, err = storage.Propose(t.Context(), &pb.ProposeRequest{Command: publication})
+	return p.newCommand(commit)
+}
+
+// publishOrphans sends a direct commit between two batches of a staged one. In generation 4 of "w", d/x has no parent, and e/x is below a file.
+func publishOrphans(t *testing.T, sender *node) {
+	p := newProposer(t, sender)
+	direct, first := p.openMount(), p.openMount()
+	first.Payload.Delta, direct.Payload.Delta = statetest.NewDelta("d/", "e/"), statetest.NewDelta("d/", "d/x=1", "e/", "e/x=2")
+	p.proposeOnce(p.newCommand(first))
+	// The empty batches keep the stage unpublished if CallLeader repeats its first step.
+	publication := p.stageBatches(p.openMount(), append([]*pb.Delta{statetest.NewDelta("-d", "e=3", "f=4")}, make([]*pb.Delta, 16)...)...)
+	require.True(t, p.proposeOnce(publication).GetInProgress())
+	p.proposeOnce(p.newCommand(direct))
+	_, err := p.storage.Propose(t.Context(), &pb.ProposeRequest{Command: publication})
 	require.NoError(t, err)
 }
 

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -35,6 +38,32 @@ func TestLeaderProtectsAConcurrentlyCreatedDirectoryAtVersion1(t *testing.T) {
 	require.ErrorIs(t, commitScript(second, "rmdir queue"), client.ErrConflict)
 	_, err := os.Stat(filepath.Join(f.Mount(executor, "ws", client.MountOptions{}).Path, "queue"))
 	require.NoError(t, err)
+	require.Equal(t, format.StateVersion1, f.readFormatVersion())
+}
+
+func TestLeaderRefusesTheLargeCommitOfADeadSenderAtVersion1(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Init(t, testcluster.Config{ExecutorCount: 1, Backend: testcluster.Copy})
+	f, oldNode := &fixture{Cluster: cluster, t: t}, cluster.Storage[0]
+	oldNode.Argv[0] = testcluster.BuildCommit(t, releaseCommit)
+	f.StartAll()
+	oldNode.Stop()
+	f.Create("w", "")
+	p := newProposer(t, f.Storage[1])
+	first, dead, other := p.openMount(), p.openMount(), p.openMount()
+	first.Payload.Delta = statetest.NewDelta("queue/")
+	p.proposeOnce(p.newCommand(first))
+	// The leader refuses the last batch, which also creates the directory. The empty ones absorb repeated steps.
+	abandoned := p.stageBatches(dead, append(make([]*pb.Delta, 16), statetest.NewDelta("queue/"))...)
+	require.True(t, p.proposeOnce(abandoned).GetInProgress())
+
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	response, err := p.storage.Propose(ctx, &pb.ProposeRequest{Command: p.stageBatches(other, statetest.NewDelta("a=1"), statetest.NewDelta("b=2"))})
+	require.NoError(t, err)
+	require.EqualValues(t, 3, response.GetResult().GetGeneration().GetGeneration())
+	_, err = p.storage.Propose(ctx, &pb.ProposeRequest{Command: abandoned})
+	require.ErrorContains(t, err, "needs format version 2")
 	require.Equal(t, format.StateVersion1, f.readFormatVersion())
 }
 

@@ -42,12 +42,23 @@ func (v *View) GuardVersion1Commit(command *pb.Command) (err error) {
 		return rows.checkStagedRemovals(mount, changes)
 	}
 	for _, queued := range rows.workspace.PublishQueue { // This entry may prepare the next batch of any of them.
-		if err := rows.checkVersion1Stage(queued.Id); err != nil {
-			return apierror.New(apierror.Busy, "an earlier large commit of workspace %q is being refused", rows.workspace.Name)
+		if refusal := rows.checkVersion1Stage(queued.Id); refusal != nil {
+			refused := decodeRecord[pb.Command](v.get(makeKey(tableBatch, queued.Id)))
+			refused.Rejection = apierror.ToProto(refusal)
+			return &QueuedRefusalError{refused, apierror.New(apierror.Busy, "an earlier large commit of workspace %q is being refused", rows.workspace.Name)}
 		}
 	}
 	return nil
 }
+
+// A QueuedRefusalError is the busy error of a commit that must follow Command in the log.
+type QueuedRefusalError struct {
+	// Command is a queued commit with its Rejection. Its sender may have died, so the leader appends it.
+	Command *pb.Command
+	error
+}
+
+func (e *QueuedRefusalError) Unwrap() error { return e.error }
 
 // checkStagedRemovals checks rule 1 for a direct commit.
 func (r *rowReader) checkStagedRemovals(mount *pb.MountRecord, changes []*pb.Change) error {
