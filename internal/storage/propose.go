@@ -56,6 +56,11 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 		// An earlier attempt may have been applied, so only the log can refuse for good (I5).
 		command.Rejection = apierror.ToProto(err)
 	}
+	if commit := command.GetCommit(); commit != nil && !s.isReservationHeld(commit.GetReservationId()) && !s.isReservationHeld(commit.GetHeldReservationId()) {
+		if err := s.waitForRenewals(ctx, commit.GetWorkspaceId()); err != nil {
+			return nil, err
+		}
+	}
 	finish, err := s.admitCommand(ctx, command)
 	if err != nil {
 		return nil, err
@@ -168,7 +173,8 @@ func (s *service) appendOwnCommand(ctx context.Context, operation *pb.Command) (
 
 // appendCommand stamps a command with the time, and returns its result.
 func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.Result, error) {
-	command.WallTimeNs, command.ElapsedNs = time.Now().UnixNano(), int64(s.clock.takeElapsed(s.replica.Status().Term))
+	term := s.replica.Status().Term
+	command.WallTimeNs, command.ElapsedNs = time.Now().UnixNano(), int64(s.clock.takeElapsed(term))
 	entry, err := consensusreplica.EncodeCommandEntry(command)
 	if err != nil {
 		return nil, apierror.New(apierror.InvalidArgument, "encode the command: %w", err)
@@ -184,6 +190,7 @@ func (s *service) appendCommand(ctx context.Context, command *pb.Command) (*pb.R
 	}
 	switch {
 	case err == nil:
+		s.appliedTerm.Store(term)
 		s.changes.notify(command, result.(*pb.Result))
 		return result.(*pb.Result), nil
 	case errors.Is(err, consensus.ErrNotLeader):

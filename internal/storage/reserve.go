@@ -26,6 +26,16 @@ func (s *service) Reserve(ctx context.Context, request *pb.ReserveRequest) (*pb.
 	if err := s.checkLeader(); err != nil {
 		return nil, err
 	}
+	if !request.GetIsRenewal() && !s.reservations.IsHeld(reservationID) {
+		if err := s.waitForRenewals(ctx, read.GetWorkspaceId()); err != nil {
+			return nil, err
+		}
+	}
+	if request.GetKind() == pb.ReservationKind_RESERVATION_KIND_RERUN {
+		if err := s.markReserved(ctx, read.GetWorkspaceId(), request.GetIsRenewal() || s.reservations.IsHeld(reservationID)); err != nil {
+			return nil, err
+		}
+	}
 	paths := make([]string, len(read.GetPaths()))
 	for index, path := range read.GetPaths() {
 		paths[index] = string(path)

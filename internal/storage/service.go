@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/quillfern/snapws/internal/cluster/identity"
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
@@ -36,6 +37,10 @@ type service struct {
 	reservations *reservation.Queue
 	contention   *contentionTable
 	instances    *instanceTable
+	// reservedMarks has the MarkReserved commands in progress, by workspace ID.
+	reservedMarks singleflight.Group
+	// appliedTerm is the last term in which this node has applied a command that it proposed, and so every earlier entry.
+	appliedTerm atomic.Uint64
 	// hasInvalidCertificate is the last result of monitorHandshakes.
 	hasInvalidCertificate atomic.Bool
 	changes               changeNotifier

@@ -45,8 +45,11 @@ func (s *service) runLeaderTasks(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		if !s.replica.Status().IsLeader {
+		status := s.replica.Status()
+		if !status.IsLeader || !status.IsRecovered { // A leader that is catching up accepts no renewal.
 			s.reservations.Clear()
+		}
+		if !status.IsLeader {
 			continue
 		}
 		for isDue := time.Since(lastTick) >= tickInterval; isDue; {

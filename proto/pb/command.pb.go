@@ -145,6 +145,7 @@ type Command struct {
 	//	*Command_RevokeIdentity
 	//	*Command_FinishPurge
 	//	*Command_DropUploads
+	//	*Command_MarkReserved
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -493,6 +494,15 @@ func (x *Command) GetDropUploads() *DropUploads {
 	return nil
 }
 
+func (x *Command) GetMarkReserved() *MarkReserved {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_MarkReserved); ok {
+			return x.MarkReserved
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -606,6 +616,10 @@ type Command_DropUploads struct {
 	DropUploads *DropUploads `protobuf:"bytes,121,opt,name=drop_uploads,json=dropUploads,proto3,oneof"`
 }
 
+type Command_MarkReserved struct {
+	MarkReserved *MarkReserved `protobuf:"bytes,122,opt,name=mark_reserved,json=markReserved,proto3,oneof"`
+}
+
 func (*Command_OpenMount) isCommand_Operation() {}
 
 func (*Command_CloseMounts) isCommand_Operation() {}
@@ -660,6 +674,53 @@ func (*Command_FinishPurge) isCommand_Operation() {}
 
 func (*Command_DropUploads) isCommand_Operation() {}
 
+func (*Command_MarkReserved) isCommand_Operation() {}
+
+// Since version 3. Tells later leaders that a rerun may hold a reservation in this workspace.
+type MarkReserved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId   []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkReserved) Reset() {
+	*x = MarkReserved{}
+	mi := &file_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkReserved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkReserved) ProtoMessage() {}
+
+func (x *MarkReserved) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkReserved.ProtoReflect.Descriptor instead.
+func (*MarkReserved) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MarkReserved) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index and clock of the entry that returned this result.
@@ -695,7 +756,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +768,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[1]
+	mi := &file_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +781,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{1}
+	return file_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Result) GetIndex() uint64 {
@@ -841,7 +902,7 @@ type RaiseFormatVersion struct {
 
 func (x *RaiseFormatVersion) Reset() {
 	*x = RaiseFormatVersion{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +914,7 @@ func (x *RaiseFormatVersion) String() string {
 func (*RaiseFormatVersion) ProtoMessage() {}
 
 func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +927,7 @@ func (x *RaiseFormatVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFormatVersion.ProtoReflect.Descriptor instead.
 func (*RaiseFormatVersion) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaiseFormatVersion) GetVersion() uint32 {
@@ -904,7 +965,7 @@ type CompleteKeyedSum struct {
 
 func (x *CompleteKeyedSum) Reset() {
 	*x = CompleteKeyedSum{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +977,7 @@ func (x *CompleteKeyedSum) String() string {
 func (*CompleteKeyedSum) ProtoMessage() {}
 
 func (x *CompleteKeyedSum) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +990,7 @@ func (x *CompleteKeyedSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteKeyedSum.ProtoReflect.Descriptor instead.
 func (*CompleteKeyedSum) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CompleteKeyedSum) GetWorkspaceId() []byte {
@@ -963,7 +1024,7 @@ type RevokeIdentity struct {
 
 func (x *RevokeIdentity) Reset() {
 	*x = RevokeIdentity{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1036,7 @@ func (x *RevokeIdentity) String() string {
 func (*RevokeIdentity) ProtoMessage() {}
 
 func (x *RevokeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1049,7 @@ func (x *RevokeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeIdentity.ProtoReflect.Descriptor instead.
 func (*RevokeIdentity) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RevokeIdentity) GetName() string {
@@ -1020,7 +1081,7 @@ type OpenMount struct {
 
 func (x *OpenMount) Reset() {
 	*x = OpenMount{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1093,7 @@ func (x *OpenMount) String() string {
 func (*OpenMount) ProtoMessage() {}
 
 func (x *OpenMount) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1106,7 @@ func (x *OpenMount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMount.ProtoReflect.Descriptor instead.
 func (*OpenMount) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OpenMount) GetMountId() []byte {
@@ -1113,7 +1174,7 @@ type CloseMounts struct {
 
 func (x *CloseMounts) Reset() {
 	*x = CloseMounts{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1186,7 @@ func (x *CloseMounts) String() string {
 func (*CloseMounts) ProtoMessage() {}
 
 func (x *CloseMounts) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1199,7 @@ func (x *CloseMounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseMounts.ProtoReflect.Descriptor instead.
 func (*CloseMounts) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CloseMounts) GetMountIds() [][]byte {
@@ -1164,7 +1225,7 @@ type RenewSession struct {
 
 func (x *RenewSession) Reset() {
 	*x = RenewSession{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1237,7 @@ func (x *RenewSession) String() string {
 func (*RenewSession) ProtoMessage() {}
 
 func (x *RenewSession) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1250,7 @@ func (x *RenewSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewSession.ProtoReflect.Descriptor instead.
 func (*RenewSession) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewSession) GetObservedIndex() uint64 {
@@ -1224,7 +1285,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1297,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1310,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Source) GetGeneration() uint64 {
@@ -1286,7 +1347,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1359,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1372,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetEntry() *Entry {
@@ -1377,7 +1438,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1450,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1463,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delta) GetChanges() []*Change {
@@ -1445,7 +1506,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1518,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1531,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Precondition) GetPath() []byte {
@@ -1531,7 +1592,7 @@ type StageDelta struct {
 
 func (x *StageDelta) Reset() {
 	*x = StageDelta{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1604,7 @@ func (x *StageDelta) String() string {
 func (*StageDelta) ProtoMessage() {}
 
 func (x *StageDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1617,7 @@ func (x *StageDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageDelta.ProtoReflect.Descriptor instead.
 func (*StageDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageDelta) GetStageId() []byte {
@@ -1624,7 +1685,7 @@ type AbortStage struct {
 
 func (x *AbortStage) Reset() {
 	*x = AbortStage{}
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1697,7 @@ func (x *AbortStage) String() string {
 func (*AbortStage) ProtoMessage() {}
 
 func (x *AbortStage) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[13]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1710,7 @@ func (x *AbortStage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortStage.ProtoReflect.Descriptor instead.
 func (*AbortStage) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{13}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortStage) GetStageId() []byte {
@@ -1671,7 +1732,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1744,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[14]
+	mi := &file_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1757,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{14}
+	return file_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Payload) GetDelta() *Delta {
@@ -1751,7 +1812,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1824,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[15]
+	mi := &file_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1837,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{15}
+	return file_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Commit) GetMountId() []byte {
@@ -1900,7 +1961,7 @@ type CreateCheckpoint struct {
 
 func (x *CreateCheckpoint) Reset() {
 	*x = CreateCheckpoint{}
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1973,7 @@ func (x *CreateCheckpoint) String() string {
 func (*CreateCheckpoint) ProtoMessage() {}
 
 func (x *CreateCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[16]
+	mi := &file_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1986,7 @@ func (x *CreateCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateCheckpoint.ProtoReflect.Descriptor instead.
 func (*CreateCheckpoint) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{16}
+	return file_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateCheckpoint) GetCheckpointId() []byte {
@@ -2006,7 +2067,7 @@ type CreateWorkspace struct {
 
 func (x *CreateWorkspace) Reset() {
 	*x = CreateWorkspace{}
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2079,7 @@ func (x *CreateWorkspace) String() string {
 func (*CreateWorkspace) ProtoMessage() {}
 
 func (x *CreateWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[17]
+	mi := &file_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2092,7 @@ func (x *CreateWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateWorkspace.ProtoReflect.Descriptor instead.
 func (*CreateWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{17}
+	return file_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CreateWorkspace) GetName() string {
@@ -2092,7 +2153,7 @@ type ForkWorkspace struct {
 
 func (x *ForkWorkspace) Reset() {
 	*x = ForkWorkspace{}
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2165,7 @@ func (x *ForkWorkspace) String() string {
 func (*ForkWorkspace) ProtoMessage() {}
 
 func (x *ForkWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[18]
+	mi := &file_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2178,7 @@ func (x *ForkWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForkWorkspace.ProtoReflect.Descriptor instead.
 func (*ForkWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{18}
+	return file_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForkWorkspace) GetSource() string {
@@ -2175,7 +2236,7 @@ type SetTag struct {
 
 func (x *SetTag) Reset() {
 	*x = SetTag{}
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2248,7 @@ func (x *SetTag) String() string {
 func (*SetTag) ProtoMessage() {}
 
 func (x *SetTag) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[19]
+	mi := &file_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2261,7 @@ func (x *SetTag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTag.ProtoReflect.Descriptor instead.
 func (*SetTag) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{19}
+	return file_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetTag) GetWorkspace() string {
@@ -2240,7 +2301,7 @@ type DeleteWorkspace struct {
 
 func (x *DeleteWorkspace) Reset() {
 	*x = DeleteWorkspace{}
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2313,7 @@ func (x *DeleteWorkspace) String() string {
 func (*DeleteWorkspace) ProtoMessage() {}
 
 func (x *DeleteWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[20]
+	mi := &file_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2326,7 @@ func (x *DeleteWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteWorkspace.ProtoReflect.Descriptor instead.
 func (*DeleteWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{20}
+	return file_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteWorkspace) GetWorkspace() string {
@@ -2288,7 +2349,7 @@ type UndeleteWorkspace struct {
 
 func (x *UndeleteWorkspace) Reset() {
 	*x = UndeleteWorkspace{}
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2361,7 @@ func (x *UndeleteWorkspace) String() string {
 func (*UndeleteWorkspace) ProtoMessage() {}
 
 func (x *UndeleteWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[21]
+	mi := &file_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2374,7 @@ func (x *UndeleteWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteWorkspace.ProtoReflect.Descriptor instead.
 func (*UndeleteWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{21}
+	return file_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UndeleteWorkspace) GetWorkspace() string {
@@ -2349,7 +2410,7 @@ type SetRules struct {
 
 func (x *SetRules) Reset() {
 	*x = SetRules{}
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2422,7 @@ func (x *SetRules) String() string {
 func (*SetRules) ProtoMessage() {}
 
 func (x *SetRules) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[22]
+	mi := &file_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2435,7 @@ func (x *SetRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRules.ProtoReflect.Descriptor instead.
 func (*SetRules) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{22}
+	return file_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetRules) GetWorkspace() string {
@@ -2415,7 +2476,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2488,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[23]
+	mi := &file_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2501,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{23}
+	return file_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tick) GetRetentionNs() int64 {
@@ -2482,7 +2543,7 @@ type UpdatePack struct {
 
 func (x *UpdatePack) Reset() {
 	*x = UpdatePack{}
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2555,7 @@ func (x *UpdatePack) String() string {
 func (*UpdatePack) ProtoMessage() {}
 
 func (x *UpdatePack) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[24]
+	mi := &file_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2568,7 @@ func (x *UpdatePack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePack.ProtoReflect.Descriptor instead.
 func (*UpdatePack) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{24}
+	return file_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdatePack) GetPack() *Pack {
@@ -2528,7 +2589,7 @@ type ExpireGenerations struct {
 
 func (x *ExpireGenerations) Reset() {
 	*x = ExpireGenerations{}
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2601,7 @@ func (x *ExpireGenerations) String() string {
 func (*ExpireGenerations) ProtoMessage() {}
 
 func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[25]
+	mi := &file_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2614,7 @@ func (x *ExpireGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireGenerations.ProtoReflect.Descriptor instead.
 func (*ExpireGenerations) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{25}
+	return file_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpireGenerations) GetWorkspaceId() []byte {
@@ -2584,7 +2645,7 @@ type PruneRecords struct {
 
 func (x *PruneRecords) Reset() {
 	*x = PruneRecords{}
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2657,7 @@ func (x *PruneRecords) String() string {
 func (*PruneRecords) ProtoMessage() {}
 
 func (x *PruneRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[26]
+	mi := &file_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2670,7 @@ func (x *PruneRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneRecords.ProtoReflect.Descriptor instead.
 func (*PruneRecords) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{26}
+	return file_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PruneRecords) GetWorkspaceId() []byte {
@@ -2649,7 +2710,7 @@ type CompactWorkspace struct {
 
 func (x *CompactWorkspace) Reset() {
 	*x = CompactWorkspace{}
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2722,7 @@ func (x *CompactWorkspace) String() string {
 func (*CompactWorkspace) ProtoMessage() {}
 
 func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[27]
+	mi := &file_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2735,7 @@ func (x *CompactWorkspace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactWorkspace.ProtoReflect.Descriptor instead.
 func (*CompactWorkspace) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{27}
+	return file_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompactWorkspace) GetWorkspaceId() []byte {
@@ -2737,7 +2798,7 @@ type FinishCollection struct {
 
 func (x *FinishCollection) Reset() {
 	*x = FinishCollection{}
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2810,7 @@ func (x *FinishCollection) String() string {
 func (*FinishCollection) ProtoMessage() {}
 
 func (x *FinishCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[28]
+	mi := &file_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2823,7 @@ func (x *FinishCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishCollection.ProtoReflect.Descriptor instead.
 func (*FinishCollection) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{28}
+	return file_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinishCollection) GetWorkspaceId() []byte {
@@ -2811,7 +2872,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\xc1\x10\n" +
+	"\rcommand.proto\x12\tsnapws.v1\x1a\x10checkpoint.proto\x1a\rcluster.proto\x1a\fcommon.proto\x1a\vpurge.proto\x1a\vrules.proto\x1a\vstate.proto\x1a\vusage.proto\"\x81\x11\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12!\n" +
@@ -2857,8 +2918,11 @@ const file_command_proto_rawDesc = "" +
 	"\x12complete_keyed_sum\x18k \x01(\v2\x1b.snapws.v1.CompleteKeyedSumH\x00R\x10completeKeyedSum\x12D\n" +
 	"\x0frevoke_identity\x18l \x01(\v2\x19.snapws.v1.RevokeIdentityH\x00R\x0erevokeIdentity\x12;\n" +
 	"\ffinish_purge\x18x \x01(\v2\x16.snapws.v1.FinishPurgeH\x00R\vfinishPurge\x12;\n" +
-	"\fdrop_uploads\x18y \x01(\v2\x16.snapws.v1.DropUploadsH\x00R\vdropUploadsB\v\n" +
-	"\toperation\"\xed\x04\n" +
+	"\fdrop_uploads\x18y \x01(\v2\x16.snapws.v1.DropUploadsH\x00R\vdropUploads\x12>\n" +
+	"\rmark_reserved\x18z \x01(\v2\x17.snapws.v1.MarkReservedH\x00R\fmarkReservedB\v\n" +
+	"\toperation\"1\n" +
+	"\fMarkReserved\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\"\xed\x04\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12&\n" +
@@ -3074,119 +3138,121 @@ func file_command_proto_rawDescGZIP() []byte {
 }
 
 var file_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_command_proto_goTypes = []any{
 	(ChangeRole)(0),            // 0: snapws.v1.ChangeRole
 	(*Command)(nil),            // 1: snapws.v1.Command
-	(*Result)(nil),             // 2: snapws.v1.Result
-	(*RaiseFormatVersion)(nil), // 3: snapws.v1.RaiseFormatVersion
-	(*CompleteKeyedSum)(nil),   // 4: snapws.v1.CompleteKeyedSum
-	(*RevokeIdentity)(nil),     // 5: snapws.v1.RevokeIdentity
-	(*OpenMount)(nil),          // 6: snapws.v1.OpenMount
-	(*CloseMounts)(nil),        // 7: snapws.v1.CloseMounts
-	(*RenewSession)(nil),       // 8: snapws.v1.RenewSession
-	(*Source)(nil),             // 9: snapws.v1.Source
-	(*Change)(nil),             // 10: snapws.v1.Change
-	(*Delta)(nil),              // 11: snapws.v1.Delta
-	(*Precondition)(nil),       // 12: snapws.v1.Precondition
-	(*StageDelta)(nil),         // 13: snapws.v1.StageDelta
-	(*AbortStage)(nil),         // 14: snapws.v1.AbortStage
-	(*Payload)(nil),            // 15: snapws.v1.Payload
-	(*Commit)(nil),             // 16: snapws.v1.Commit
-	(*CreateCheckpoint)(nil),   // 17: snapws.v1.CreateCheckpoint
-	(*CreateWorkspace)(nil),    // 18: snapws.v1.CreateWorkspace
-	(*ForkWorkspace)(nil),      // 19: snapws.v1.ForkWorkspace
-	(*SetTag)(nil),             // 20: snapws.v1.SetTag
-	(*DeleteWorkspace)(nil),    // 21: snapws.v1.DeleteWorkspace
-	(*UndeleteWorkspace)(nil),  // 22: snapws.v1.UndeleteWorkspace
-	(*SetRules)(nil),           // 23: snapws.v1.SetRules
-	(*Tick)(nil),               // 24: snapws.v1.Tick
-	(*UpdatePack)(nil),         // 25: snapws.v1.UpdatePack
-	(*ExpireGenerations)(nil),  // 26: snapws.v1.ExpireGenerations
-	(*PruneRecords)(nil),       // 27: snapws.v1.PruneRecords
-	(*CompactWorkspace)(nil),   // 28: snapws.v1.CompactWorkspace
-	(*FinishCollection)(nil),   // 29: snapws.v1.FinishCollection
-	nil,                        // 30: snapws.v1.OpenMount.LabelsEntry
-	(*Error)(nil),              // 31: snapws.v1.Error
-	(*DeleteCheckpoint)(nil),   // 32: snapws.v1.DeleteCheckpoint
-	(*SetMaxBytes)(nil),        // 33: snapws.v1.SetMaxBytes
-	(*PurgeWorkspace)(nil),     // 34: snapws.v1.PurgeWorkspace
-	(*FinishPurge)(nil),        // 35: snapws.v1.FinishPurge
-	(*DropUploads)(nil),        // 36: snapws.v1.DropUploads
-	(*WorkspaceInfo)(nil),      // 37: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),     // 38: snapws.v1.GenerationInfo
-	(*Omissions)(nil),          // 39: snapws.v1.Omissions
-	(*CheckpointInfo)(nil),     // 40: snapws.v1.CheckpointInfo
-	(*ErasureProgress)(nil),    // 41: snapws.v1.ErasureProgress
-	(*Entry)(nil),              // 42: snapws.v1.Entry
-	(*InlineChunk)(nil),        // 43: snapws.v1.InlineChunk
-	(*Pack)(nil),               // 44: snapws.v1.Pack
-	(*PathRules)(nil),          // 45: snapws.v1.PathRules
-	(*RuleKinds)(nil),          // 46: snapws.v1.RuleKinds
-	(*MemberSettings)(nil),     // 47: snapws.v1.MemberSettings
-	(*CompactionDebt)(nil),     // 48: snapws.v1.CompactionDebt
+	(*MarkReserved)(nil),       // 2: snapws.v1.MarkReserved
+	(*Result)(nil),             // 3: snapws.v1.Result
+	(*RaiseFormatVersion)(nil), // 4: snapws.v1.RaiseFormatVersion
+	(*CompleteKeyedSum)(nil),   // 5: snapws.v1.CompleteKeyedSum
+	(*RevokeIdentity)(nil),     // 6: snapws.v1.RevokeIdentity
+	(*OpenMount)(nil),          // 7: snapws.v1.OpenMount
+	(*CloseMounts)(nil),        // 8: snapws.v1.CloseMounts
+	(*RenewSession)(nil),       // 9: snapws.v1.RenewSession
+	(*Source)(nil),             // 10: snapws.v1.Source
+	(*Change)(nil),             // 11: snapws.v1.Change
+	(*Delta)(nil),              // 12: snapws.v1.Delta
+	(*Precondition)(nil),       // 13: snapws.v1.Precondition
+	(*StageDelta)(nil),         // 14: snapws.v1.StageDelta
+	(*AbortStage)(nil),         // 15: snapws.v1.AbortStage
+	(*Payload)(nil),            // 16: snapws.v1.Payload
+	(*Commit)(nil),             // 17: snapws.v1.Commit
+	(*CreateCheckpoint)(nil),   // 18: snapws.v1.CreateCheckpoint
+	(*CreateWorkspace)(nil),    // 19: snapws.v1.CreateWorkspace
+	(*ForkWorkspace)(nil),      // 20: snapws.v1.ForkWorkspace
+	(*SetTag)(nil),             // 21: snapws.v1.SetTag
+	(*DeleteWorkspace)(nil),    // 22: snapws.v1.DeleteWorkspace
+	(*UndeleteWorkspace)(nil),  // 23: snapws.v1.UndeleteWorkspace
+	(*SetRules)(nil),           // 24: snapws.v1.SetRules
+	(*Tick)(nil),               // 25: snapws.v1.Tick
+	(*UpdatePack)(nil),         // 26: snapws.v1.UpdatePack
+	(*ExpireGenerations)(nil),  // 27: snapws.v1.ExpireGenerations
+	(*PruneRecords)(nil),       // 28: snapws.v1.PruneRecords
+	(*CompactWorkspace)(nil),   // 29: snapws.v1.CompactWorkspace
+	(*FinishCollection)(nil),   // 30: snapws.v1.FinishCollection
+	nil,                        // 31: snapws.v1.OpenMount.LabelsEntry
+	(*Error)(nil),              // 32: snapws.v1.Error
+	(*DeleteCheckpoint)(nil),   // 33: snapws.v1.DeleteCheckpoint
+	(*SetMaxBytes)(nil),        // 34: snapws.v1.SetMaxBytes
+	(*PurgeWorkspace)(nil),     // 35: snapws.v1.PurgeWorkspace
+	(*FinishPurge)(nil),        // 36: snapws.v1.FinishPurge
+	(*DropUploads)(nil),        // 37: snapws.v1.DropUploads
+	(*WorkspaceInfo)(nil),      // 38: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),     // 39: snapws.v1.GenerationInfo
+	(*Omissions)(nil),          // 40: snapws.v1.Omissions
+	(*CheckpointInfo)(nil),     // 41: snapws.v1.CheckpointInfo
+	(*ErasureProgress)(nil),    // 42: snapws.v1.ErasureProgress
+	(*Entry)(nil),              // 43: snapws.v1.Entry
+	(*InlineChunk)(nil),        // 44: snapws.v1.InlineChunk
+	(*Pack)(nil),               // 45: snapws.v1.Pack
+	(*PathRules)(nil),          // 46: snapws.v1.PathRules
+	(*RuleKinds)(nil),          // 47: snapws.v1.RuleKinds
+	(*MemberSettings)(nil),     // 48: snapws.v1.MemberSettings
+	(*CompactionDebt)(nil),     // 49: snapws.v1.CompactionDebt
 }
 var file_command_proto_depIdxs = []int32{
-	31, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
-	6,  // 1: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
-	7,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
-	8,  // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
-	13, // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
-	14, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
-	16, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
-	18, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
-	19, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
-	20, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
-	21, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
-	22, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
-	23, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
-	17, // 13: snapws.v1.Command.create_checkpoint:type_name -> snapws.v1.CreateCheckpoint
-	32, // 14: snapws.v1.Command.delete_checkpoint:type_name -> snapws.v1.DeleteCheckpoint
-	33, // 15: snapws.v1.Command.set_max_bytes:type_name -> snapws.v1.SetMaxBytes
-	34, // 16: snapws.v1.Command.purge_workspace:type_name -> snapws.v1.PurgeWorkspace
-	24, // 17: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
-	25, // 18: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
-	26, // 19: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
-	27, // 20: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
-	28, // 21: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
-	29, // 22: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
-	3,  // 23: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
-	4,  // 24: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
-	5,  // 25: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
-	35, // 26: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
-	36, // 27: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
-	31, // 28: snapws.v1.Result.error:type_name -> snapws.v1.Error
-	37, // 29: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
-	38, // 30: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
-	39, // 31: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
-	40, // 32: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
-	30, // 33: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
-	41, // 34: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
-	42, // 35: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
-	9,  // 36: snapws.v1.Change.sources:type_name -> snapws.v1.Source
-	0,  // 37: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
-	42, // 38: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
-	10, // 39: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
-	43, // 40: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
-	44, // 41: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
-	11, // 42: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
-	11, // 43: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
-	15, // 44: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
-	12, // 45: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
-	15, // 46: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
-	15, // 47: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
-	45, // 48: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
-	45, // 49: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
-	46, // 50: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
-	47, // 51: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
-	44, // 52: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
-	44, // 53: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
-	48, // 54: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	32, // 0: snapws.v1.Command.rejection:type_name -> snapws.v1.Error
+	7,  // 1: snapws.v1.Command.open_mount:type_name -> snapws.v1.OpenMount
+	8,  // 2: snapws.v1.Command.close_mounts:type_name -> snapws.v1.CloseMounts
+	9,  // 3: snapws.v1.Command.renew_session:type_name -> snapws.v1.RenewSession
+	14, // 4: snapws.v1.Command.stage_delta:type_name -> snapws.v1.StageDelta
+	15, // 5: snapws.v1.Command.abort_stage:type_name -> snapws.v1.AbortStage
+	17, // 6: snapws.v1.Command.commit:type_name -> snapws.v1.Commit
+	19, // 7: snapws.v1.Command.create_workspace:type_name -> snapws.v1.CreateWorkspace
+	20, // 8: snapws.v1.Command.fork_workspace:type_name -> snapws.v1.ForkWorkspace
+	21, // 9: snapws.v1.Command.set_tag:type_name -> snapws.v1.SetTag
+	22, // 10: snapws.v1.Command.delete_workspace:type_name -> snapws.v1.DeleteWorkspace
+	23, // 11: snapws.v1.Command.undelete_workspace:type_name -> snapws.v1.UndeleteWorkspace
+	24, // 12: snapws.v1.Command.set_rules:type_name -> snapws.v1.SetRules
+	18, // 13: snapws.v1.Command.create_checkpoint:type_name -> snapws.v1.CreateCheckpoint
+	33, // 14: snapws.v1.Command.delete_checkpoint:type_name -> snapws.v1.DeleteCheckpoint
+	34, // 15: snapws.v1.Command.set_max_bytes:type_name -> snapws.v1.SetMaxBytes
+	35, // 16: snapws.v1.Command.purge_workspace:type_name -> snapws.v1.PurgeWorkspace
+	25, // 17: snapws.v1.Command.tick:type_name -> snapws.v1.Tick
+	26, // 18: snapws.v1.Command.update_pack:type_name -> snapws.v1.UpdatePack
+	27, // 19: snapws.v1.Command.expire_generations:type_name -> snapws.v1.ExpireGenerations
+	28, // 20: snapws.v1.Command.prune_records:type_name -> snapws.v1.PruneRecords
+	29, // 21: snapws.v1.Command.compact_workspace:type_name -> snapws.v1.CompactWorkspace
+	30, // 22: snapws.v1.Command.finish_collection:type_name -> snapws.v1.FinishCollection
+	4,  // 23: snapws.v1.Command.raise_format_version:type_name -> snapws.v1.RaiseFormatVersion
+	5,  // 24: snapws.v1.Command.complete_keyed_sum:type_name -> snapws.v1.CompleteKeyedSum
+	6,  // 25: snapws.v1.Command.revoke_identity:type_name -> snapws.v1.RevokeIdentity
+	36, // 26: snapws.v1.Command.finish_purge:type_name -> snapws.v1.FinishPurge
+	37, // 27: snapws.v1.Command.drop_uploads:type_name -> snapws.v1.DropUploads
+	2,  // 28: snapws.v1.Command.mark_reserved:type_name -> snapws.v1.MarkReserved
+	32, // 29: snapws.v1.Result.error:type_name -> snapws.v1.Error
+	38, // 30: snapws.v1.Result.workspace:type_name -> snapws.v1.WorkspaceInfo
+	39, // 31: snapws.v1.Result.generation:type_name -> snapws.v1.GenerationInfo
+	40, // 32: snapws.v1.Result.omissions:type_name -> snapws.v1.Omissions
+	41, // 33: snapws.v1.Result.checkpoint:type_name -> snapws.v1.CheckpointInfo
+	31, // 34: snapws.v1.OpenMount.labels:type_name -> snapws.v1.OpenMount.LabelsEntry
+	42, // 35: snapws.v1.RenewSession.erasure:type_name -> snapws.v1.ErasureProgress
+	43, // 36: snapws.v1.Change.entry:type_name -> snapws.v1.Entry
+	10, // 37: snapws.v1.Change.sources:type_name -> snapws.v1.Source
+	0,  // 38: snapws.v1.Change.role:type_name -> snapws.v1.ChangeRole
+	43, // 39: snapws.v1.Change.expected:type_name -> snapws.v1.Entry
+	11, // 40: snapws.v1.Delta.changes:type_name -> snapws.v1.Change
+	44, // 41: snapws.v1.Delta.inline_chunks:type_name -> snapws.v1.InlineChunk
+	45, // 42: snapws.v1.Delta.packs:type_name -> snapws.v1.Pack
+	12, // 43: snapws.v1.StageDelta.delta:type_name -> snapws.v1.Delta
+	12, // 44: snapws.v1.Payload.delta:type_name -> snapws.v1.Delta
+	16, // 45: snapws.v1.Commit.payload:type_name -> snapws.v1.Payload
+	13, // 46: snapws.v1.Commit.preconditions:type_name -> snapws.v1.Precondition
+	16, // 47: snapws.v1.CreateCheckpoint.payload:type_name -> snapws.v1.Payload
+	16, // 48: snapws.v1.CreateWorkspace.payload:type_name -> snapws.v1.Payload
+	46, // 49: snapws.v1.CreateWorkspace.rules:type_name -> snapws.v1.PathRules
+	46, // 50: snapws.v1.SetRules.rules:type_name -> snapws.v1.PathRules
+	47, // 51: snapws.v1.SetRules.kept_kinds:type_name -> snapws.v1.RuleKinds
+	48, // 52: snapws.v1.Tick.member_settings:type_name -> snapws.v1.MemberSettings
+	45, // 53: snapws.v1.UpdatePack.pack:type_name -> snapws.v1.Pack
+	45, // 54: snapws.v1.CompactWorkspace.added_packs:type_name -> snapws.v1.Pack
+	49, // 55: snapws.v1.FinishCollection.paid_debt:type_name -> snapws.v1.CompactionDebt
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -3229,16 +3295,17 @@ func file_command_proto_init() {
 		(*Command_RevokeIdentity)(nil),
 		(*Command_FinishPurge)(nil),
 		(*Command_DropUploads)(nil),
+		(*Command_MarkReserved)(nil),
 	}
-	file_command_proto_msgTypes[15].OneofWrappers = []any{}
-	file_command_proto_msgTypes[28].OneofWrappers = []any{}
+	file_command_proto_msgTypes[16].OneofWrappers = []any{}
+	file_command_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

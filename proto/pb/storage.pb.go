@@ -225,7 +225,9 @@ type ReserveRequest struct {
 	// Since version 2. As in Commit. While that reservation is held, this one locks no path.
 	HeldReservationId []byte `protobuf:"bytes,5,opt,name=held_reservation_id,json=heldReservationId,proto3" json:"held_reservation_id,omitempty"`
 	// The reservation also covers each present or later match of these. Only path and glob count.
-	Globs         []*Precondition `protobuf:"bytes,6,rep,name=globs,proto3" json:"globs,omitempty"`
+	Globs []*Precondition `protobuf:"bytes,6,rep,name=globs,proto3" json:"globs,omitempty"`
+	// Since version 3. A leader has granted this reservation, so a new one lets it pass the requests that it holds back.
+	IsRenewal     bool `protobuf:"varint,7,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *ReserveRequest) GetGlobs() []*Precondition {
 		return x.Globs
 	}
 	return nil
+}
+
+func (x *ReserveRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // What a writer's merge will add to the end of a file.
@@ -2450,14 +2459,16 @@ const file_storage_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
 	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\x12&\n" +
-	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\xab\x02\n" +
+	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\xca\x02\n" +
 	"\x0eReserveRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\x120\n" +
 	"\x06append\x18\x03 \x01(\v2\x18.snapws.v1.PendingAppendR\x06append\x12.\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1a.snapws.v1.ReservationKindR\x04kind\x12.\n" +
 	"\x13held_reservation_id\x18\x05 \x01(\fR\x11heldReservationId\x12-\n" +
-	"\x05globs\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\x05globs\"7\n" +
+	"\x05globs\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\x05globs\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\a \x01(\bR\tisRenewal\"7\n" +
 	"\rPendingAppend\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"B\n" +

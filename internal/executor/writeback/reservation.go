@@ -51,6 +51,7 @@ func (w *Writer) Reserve(ctx context.Context, request *pb.ReserveRequest) (*Rese
 	ctx, r.stopRenewal = context.WithTimeout(ctx, format.MaxReservationDuration) // A new leader would start that duration again.
 	r.done = ctx.Done()
 	w.reservations.Store(string(r.ID.Bytes()), r)
+	request.IsRenewal = true
 	go func() {
 		defer w.reservations.Delete(string(r.ID.Bytes()))
 		for {

@@ -70,12 +70,16 @@ type Queue struct {
 	reservations map[id.Reservation]*reservation
 	// released keeps a renewal that was overtaken by its release from queueing again, with nobody to end it.
 	released *simplelru.LRU[id.Reservation, struct{}]
+	// clearedAt is the last time at which another node may have led.
+	clearedAt time.Time
 }
 
 // NewQueue returns an empty queue.
 func NewQueue() *Queue {
 	released, _ := simplelru.NewLRU[id.Reservation, struct{}](maxReservations, nil) // It fails only for a size below 1.
-	return &Queue{locks: lockTable{}, arrivals: lockTable{}, globs: globTable{}, reservations: map[id.Reservation]*reservation{}, released: released}
+	return &Queue{
+		locks: lockTable{}, arrivals: lockTable{}, globs: globTable{}, reservations: map[id.Reservation]*reservation{}, released: released, clearedAt: time.Now(),
+	}
 }
 
 // Reserve waits until all paths are reserved for session. For a reservation that is held already, it renews it.
@@ -218,6 +222,14 @@ func (q *Queue) Clear() {
 	for reservationID := range q.reservations {
 		q.remove(reservationID)
 	}
+	q.clearedAt = time.Now()
+}
+
+// GetRenewalDeadline returns the time by which each reservation of an earlier leader is renewed here, or would have timed out.
+func (q *Queue) GetRenewalDeadline() time.Time {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.clearedAt.Add(Timeout)
 }
 
 // AdmitCommit waits until a commit to paths cannot invalidate what a holder has read: it has

@@ -34,6 +34,7 @@ const (
 	tableMemberNames     table = 'E' // cluster -> the members' names at the last Tick, separated by spaces
 	tablePurge           table = 'X' // workspace -> PurgeRecord
 	tablePurgeOrder      table = 'Y' // finish index, workspace -> nothing
+	tableReservedMark    table = 'O' // workspace -> the clock of its last MarkReserved
 
 	// The keys of these tables continue with a workspace ID.
 	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord

@@ -136,6 +136,8 @@ func (t *transaction) dispatch(r request) (*pb.Result, error) {
 		return t.finishPurge(operation.FinishPurge)
 	case *pb.Command_DropUploads:
 		return t.dropUploads(operation.DropUploads)
+	case *pb.Command_MarkReserved:
+		return t.markReserved(operation.MarkReserved)
 	case *pb.Command_Tick:
 		return t.applyTick(r, operation.Tick), nil
 	case *pb.Command_UpdatePack:

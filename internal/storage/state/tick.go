@@ -36,6 +36,7 @@ const (
 	timerDeletedWorkspace timerKind = 'd' // workspace
 	timerPurge            timerKind = 'p' // workspace
 	timerPurgeRecord      timerKind = 'x' // workspace -> finish index
+	timerReservedMark     timerKind = 'm' // workspace
 
 	// These timers have the duration 0, and start at their deadline.
 	timerCheckpoint timerKind = 'c' // checkpoint
@@ -86,6 +87,7 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	fire(timerPurgeRecord, max(t.global.RetentionNs, int64(minPurgeRecordDuration)), func(workspaceID, finishIndex []byte, _ *workBudget) {
 		t.prunePurge(workspaceID, decodeNumber(finishIndex))
 	})
+	fire(timerReservedMark, int64(reservedMarkDuration), func(workspaceID, _ []byte, _ *workBudget) { t.expireReservedMark(workspaceID) })
 	fire(timerPurge, 0, func(workspaceID, _ []byte, budget *workBudget) { t.purgeWorkspace(workspaceID, budget) })
 	return result
 }
