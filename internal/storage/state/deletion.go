@@ -93,7 +93,7 @@ func (v *View) ListDeletedWorkspaces(afterID []byte, now time.Time) (_ *pb.ListW
 // expireDeletedWorkspace starts the purge, unless the workspace was undeleted or deleted again.
 func (t *transaction) expireDeletedWorkspace(workspaceID []byte) {
 	if workspace := t.getWorkspace(workspaceID); workspace.GetStatus() == statusDeleted && !isRecoverable(t.global, workspace) {
-		if t.removeDeletedName(workspace); t.getPurge(workspaceID) != nil { // It may be the last to have what a purge dropped.
+		if t.addTombstone(workspace); t.getPurge(workspaceID) != nil { // It may be the last to have what a purge dropped.
 			workspace.PurgedBefore = allGenerations
 			t.purgeHiddenBases(workspace)
 			t.startErasure(workspace, nil)
@@ -128,7 +128,13 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 			t.startTimer(timerPurge, t.global.Clock, workspaceID, nil)
 			return
 		}
+		if t.isActive(format.StateVersion3) && t.getPack(packID).GetReferenceCount() > 1 {
+			t.removeTombstone(workspaceID) // Only this reference shows which other workspaces have its content.
+		}
 		t.releasePack(workspace, packID)
+	}
+	if !workspace.HashesSummaryKeys {
+		t.removeTombstone(workspaceID) // Only its rows show some of the forks of version 1.
 	}
 	for _, reference := range workspace.Stages {
 		t.abortStage(t.getStage(reference.Id))

@@ -35,6 +35,7 @@ const (
 	tablePurge           table = 'X' // workspace -> PurgeRecord
 	tablePurgeOrder      table = 'Y' // finish index, workspace -> nothing
 	tableReservedMark    table = 'O' // workspace -> the clock of its last MarkReserved
+	tableTombstone       table = 'Z' // workspace -> the part of its WorkspaceRecord that a purge needs after its retention
 
 	// The keys of these tables continue with a workspace ID.
 	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord

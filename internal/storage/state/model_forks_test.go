@@ -178,6 +178,7 @@ func (f *modelFamily) checkNothingLeaks() {
 		c.Accept(statetest.NewCommand(&pb.RenewSession{ObservedIndex: c.GetIndex()}))
 		c.Advance(time.Hour)
 	}
+	c.Advance(8 * 24 * time.Hour) // It ends the tombstones.
 	require.Subset(c.T, []string{"G", "E", "U", "S", "A"}, slices.Collect(maps.Keys(c.CountRecords())))
 }
 

@@ -494,6 +494,7 @@ func (m *model) checkNothingLeaks() {
 	require.NoError(m.T, err)
 	m.Accept(statetest.NewCommand(&pb.RenewSession{ObservedIndex: m.GetIndex()}))
 	m.Advance(time.Hour)
+	m.Advance(8 * 24 * time.Hour) // It ends the tombstones.
 	m.checkDifference(m.workspaceID, 0, generation, manifest.Tree{}, head)
 	parents := map[string]bool{}
 	for entry := range head.All() {

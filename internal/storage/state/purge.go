@@ -55,6 +55,12 @@ func (t *transaction) savePurge(record *pb.PurgeRecord, finishIndex uint64) {
 
 func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb.Result, error) {
 	workspace, err := t.findWorkspaceByID(purge.WorkspaceId)
+	var isExpired, isStored bool
+	if err != nil && purge.BeforeGeneration == allGenerations {
+		if workspace, isStored = t.findExpiredWorkspace(purge.WorkspaceId); workspace != nil {
+			isExpired, err = true, nil
+		}
+	}
 	limitErr := checkLimit("the number of forks that copied the workspace", len(purge.Copies), MaxListLength)
 	if err := cmp.Or(t.requireVersion2("a purge"), err, limitErr); err != nil {
 		return nil, err
@@ -76,6 +82,10 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 			t.startErasure(other, nil)
 			t.saveWorkspace(other)
 		}
+	}
+	if isExpired {
+		t.purgeExpiredWorkspace(workspace, isStored, purge.Copies)
+		return &pb.Result{}, nil
 	}
 	t.purgeHiddenBases(workspace)
 	workspace.PurgedBefore = max(workspace.PurgedBefore, purge.BeforeGeneration)

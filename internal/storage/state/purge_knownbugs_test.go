@@ -10,6 +10,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
@@ -28,5 +29,16 @@ func TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile(t *testing.T) {
 			return errors.New("the purge omits the fork that has the content")
 		}
 		return nil
+	})
+}
+
+func TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded(t *testing.T) {
+	c := statetest.New(t)
+	createWithSecret(c, "w")
+	expireWorkspace(c, "w")
+	c.Advance(8 * 24 * time.Hour)
+	expectedfailure.Run(t, "expired-workspace-cannot-be-purged", `^workspace "w" does not exist`, func() error {
+		_, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
+		return err
 	})
 }

@@ -174,6 +174,62 @@ func TestPurgeOfAForkErasesItsHiddenAncestor(t *testing.T) {
 	require.False(t, isSecretStored(t, c))
 }
 
+// expireWorkspace deletes a workspace, and lets a retention of one hour end.
+func expireWorkspace(c *statetest.Cluster, name string) {
+	c.Configure(time.Hour, 24*time.Hour)
+	c.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: name}))
+	c.Advance(2 * time.Hour)
+	c.Advance(time.Minute)
+}
+
+func TestPurgeOfAnExpiredWorkspaceNamesItsHolders(t *testing.T) {
+	c := statetest.New(t)
+	createWithSecret(c, "w")
+	c.Fork("w", 2, "fork")
+	expireWorkspace(c, "w")
+	require.Equal(t, []string{"fork"}, finishPurge(t, c, "w", 0).Forks)
+	expireWorkspace(c, "fork")
+	require.Zero(t, c.CountRecords()["W"])
+	for _, name := range []string{"fork", "w"} {
+		holders := finishPurge(t, c, name, 0)
+		require.Empty(t, holders.Forks)
+		require.Len(t, holders.Executors, 1)
+		require.LessOrEqual(t, holders.StorageIndex, c.GetIndex())
+	}
+	require.False(t, isSecretStored(t, c))
+	c.Advance(8 * 24 * time.Hour)
+	for _, table := range []string{"X", "Y", "Z", "D"} {
+		require.Zero(t, c.CountRecords()[table], table)
+	}
+}
+
+func TestExpiredWorkspaceIsNotPurgedWithoutTheEvidenceForItsForks(t *testing.T) {
+	for name, createHolder := range map[string]func(c *statetest.Cluster){
+		"a fork of version 1": func(c *statetest.Cluster) {
+			c.Create("w")
+			c.Commit("w", statetest.NewDelta("inline="+secret))
+			c.Fork("w", 2, "holder")
+			c.RaiseFormatVersion()
+		},
+		"a shared pack": func(c *statetest.Cluster) {
+			c.RaiseFormatVersion()
+			delta := c.MoveToPack(statetest.NewDelta("secret=" + secret))
+			for _, name := range []string{"w", "holder"} {
+				c.Create(name)
+				c.Commit(name, delta)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := statetest.NewAtVersion1(t)
+			createHolder(c)
+			expireWorkspace(c, "w")
+			_, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
+			require.True(t, apierror.HasCode(err, apierror.NotFound), err)
+		})
+	}
+}
+
 func TestRepeatedDeletionPurgesNoOlderWorkspaceOfThatName(t *testing.T) {
 	c := statetest.New(t)
 	olderID := c.Create("w", "a=1")

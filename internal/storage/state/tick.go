@@ -36,6 +36,7 @@ const (
 	timerDeletedWorkspace timerKind = 'd' // workspace
 	timerPurge            timerKind = 'p' // workspace
 	timerPurgeRecord      timerKind = 'x' // workspace -> finish index
+	timerTombstone        timerKind = 'z' // workspace
 	timerReservedMark     timerKind = 'm' // workspace
 
 	// These timers have the duration 0, and start at their deadline.
@@ -84,7 +85,9 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	})
 	fire(timerForkExpiry, 0, func(workspaceID, _ []byte, _ *workBudget) { t.expireFork(r, workspaceID) })
 	fire(timerDeletedWorkspace, t.global.RetentionNs, func(workspaceID, _ []byte, _ *workBudget) { t.expireDeletedWorkspace(workspaceID) })
-	fire(timerPurgeRecord, max(t.global.RetentionNs, int64(minPurgeRecordDuration)), func(workspaceID, finishIndex []byte, _ *workBudget) {
+	purgeRecordDuration := max(t.global.RetentionNs, int64(minPurgeRecordDuration))
+	fire(timerTombstone, purgeRecordDuration, func(workspaceID, _ []byte, _ *workBudget) { t.removeTombstone(workspaceID) })
+	fire(timerPurgeRecord, purgeRecordDuration, func(workspaceID, finishIndex []byte, _ *workBudget) {
 		t.prunePurge(workspaceID, decodeNumber(finishIndex))
 	})
 	fire(timerReservedMark, int64(reservedMarkDuration), func(workspaceID, _ []byte, _ *workBudget) { t.expireReservedMark(workspaceID) })

@@ -28,6 +28,9 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		deletedID = v.findLastDeletedID(request.GetWorkspace())
 	}
 	if deletedID != nil {
+		if expired, _ := v.findExpiredWorkspace(deletedID); expired != nil {
+			return &pb.PurgePlan{WorkspaceId: deletedID, Operation: v.newPurgeOperation(expired, before)}, nil
+		}
 		if workspace = v.getWorkspace(deletedID); workspace.GetStatus() != statusDeleted {
 			return &pb.PurgePlan{WorkspaceId: deletedID}, nil
 		}
@@ -50,10 +53,14 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		}
 		plan.GenerationCount++
 	}
-	plan.Operation = &pb.PurgeWorkspace{
+	plan.Operation = v.newPurgeOperation(workspace, before)
+	return plan, nil
+}
+
+func (v *View) newPurgeOperation(workspace *pb.WorkspaceRecord, before uint64) *pb.PurgeWorkspace {
+	return &pb.PurgeWorkspace{
 		WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, Copies: v.listCopies(workspace, before), PlannedIndex: v.getGlobal().Index,
 	}
-	return plan, nil
 }
 
 // findLastDeletedID returns nil if no deleted workspace has this name. tableDeletedName lacks it if a later one was recovered.

@@ -1,0 +1,86 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// Executors' caches outlast the retention of a deleted workspace. So its name leads to a tombstone for as long as a purge
+// would be recorded, from which a purge can start. Since version 3.
+//
+// A purge must name every fork that has the content. If erasing the workspace erases the evidence for one, the tombstone goes too.
+
+func (s *store) getTombstone(workspaceID []byte) *pb.WorkspaceRecord {
+	return getRecord[pb.WorkspaceRecord](s, makeKey(tableTombstone, workspaceID))
+}
+
+// findExpiredWorkspace returns nil unless the workspace has a tombstone. It prefers the record of one that is still stored.
+func (s *store) findExpiredWorkspace(workspaceID []byte) (_ *pb.WorkspaceRecord, isStored bool) {
+	tombstone := s.getTombstone(workspaceID)
+	if workspace := s.getWorkspace(workspaceID); workspace != nil && tombstone != nil {
+		return workspace, true
+	}
+	return tombstone, false
+}
+
+// addTombstone follows the end of a deleted workspace's retention.
+func (t *transaction) addTombstone(workspace *pb.WorkspaceRecord) {
+	if !t.isActive(format.StateVersion3) {
+		t.removeDeletedName(workspace)
+		return
+	}
+	t.setRecord(makeKey(tableTombstone, workspace.Id), &pb.WorkspaceRecord{
+		Id: workspace.Id, Name: workspace.Name, Head: workspace.Head, RootId: workspace.RootId, Bases: workspace.Bases, HashesSummaryKeys: workspace.HashesSummaryKeys,
+	})
+	if key := makeKey(tableDeletedName, []byte(workspace.Name)); t.get(key) == nil {
+		t.set(key, workspace.Id)
+	}
+	t.startTimer(timerTombstone, t.global.Clock, workspace.Id, nil)
+}
+
+func (t *transaction) removeTombstone(workspaceID []byte) {
+	if !t.isActive(format.StateVersion3) {
+		return
+	}
+	if tombstone := t.getTombstone(workspaceID); tombstone != nil {
+		t.delete(makeKey(tableTombstone, workspaceID))
+		t.removeDeletedName(tombstone)
+	}
+}
+
+// purgeExpiredWorkspace starts the erasure of a result of findExpiredWorkspace, and of its bases that no name leads to.
+// The workspace may have released those already, which would otherwise start their erasure.
+func (t *transaction) purgeExpiredWorkspace(workspace *pb.WorkspaceRecord, isStored bool, copies []*pb.WorkspaceCopy) {
+	startErasure := func(workspace *pb.WorkspaceRecord, isStored bool, copies []*pb.WorkspaceCopy) {
+		workspace.PurgedBefore = allGenerations
+		if t.startErasure(workspace, copies); isStored {
+			t.saveWorkspace(workspace)
+		}
+	}
+	var erasedBaseIDs [][]byte
+	for _, reference := range workspace.Bases {
+		switch base := t.getWorkspace(reference.WorkspaceId); {
+		case base == nil:
+			baseID := reference.WorkspaceId
+			erasedBaseIDs = append(erasedBaseIDs, baseID)
+			startErasure(&pb.WorkspaceRecord{Id: baseID, Name: t.getPurge(baseID).GetName(), RootId: getBaseRootID(workspace, reference)}, false, nil)
+		case base.Status == statusHidden || base.Status == statusPurging:
+			startErasure(base, true, nil)
+		}
+	}
+	startErasure(workspace, isStored, copies)
+	record := t.getPurge(workspace.Id)
+	record.BaseIds = append(record.BaseIds, erasedBaseIDs...)
+	t.savePurge(record, 0)
+	t.delete(makeKey(tableTombstone, workspace.Id)) // The name now leads to the purge.
+}
+
+// getBaseRootID returns the root_id of a base of fork.
+func getBaseRootID(fork *pb.WorkspaceRecord, base *pb.BaseReference) []byte {
+	if bytes.Equal(fork.RootId, base.WorkspaceId) {
+		return nil
+	}
+	return fork.RootId
+}
