@@ -37,7 +37,7 @@ const (
 // A task that waits for a mount delays no other. The file at path has the index up to which no task is left,
 // so a restart, also on an older copy of the data directory, repeats every task that it needs.
 //
-// After a loss, storage uses log indexes and generation numbers again. It then lists all purges anew, and neither
+// After a loss, storage uses log indexes and generation numbers again. It then lists the later purges anew. For those, neither
 // a cached generation's number nor that of a mount from before the loss shows that it lacks purged content.
 type eraser struct {
 	*service
@@ -123,7 +123,7 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		}
 	}
 	if response.GetIsIncomplete() {
-		e.addTask(0, e.fetcher.NewFullErasure(), endedPaths, kept)
+		e.addTask(0, fenceIndex, e.fetcher.NewFullErasure(), endedPaths, kept)
 	}
 	for _, record := range response.GetPurges() {
 		var workspaceID, rootID id.Workspace
@@ -133,13 +133,16 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		if record.GetBeforeGeneration() > 1 {
 			erasures = e.fetcher.NewErasures(workspaceID, rootID, manifest.Generation(record.GetBeforeGeneration()))
 		}
-		e.addTask(record.GetFinishIndex(), erasures, endedPaths, kept)
+		e.addTask(record.GetFinishIndex(), record.GetFenceIndex(), erasures, endedPaths, kept)
 	}
 	e.listedIndex, e.fenceIndex = response.GetLastIndex(), fenceIndex
 	return nil
 }
 
-func (e *eraser) addTask(finishIndex uint64, erasures []*cache.Erasure, endedPaths []string, kept []snapshot.KeptDirectory) {
+func (e *eraser) addTask(finishIndex, fenceIndex uint64, erasures []*cache.Erasure, endedPaths []string, kept []snapshot.KeptDirectory) {
+	for _, erasure := range erasures {
+		erasure.MayHaveLostGenerations = fenceIndex > 0
+	}
 	if dropper, ok := e.backend.(layerDropper); ok {
 		for _, erasure := range erasures {
 			dropper.DropLayers(erasure.WorkspaceID())
@@ -162,7 +165,7 @@ func (e *eraser) addTask(finishIndex uint64, erasures []*cache.Erasure, endedPat
 func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 	for _, task := range e.tasks {
 		task.erasures = slices.DeleteFunc(task.erasures, func(erasure *cache.Erasure) bool {
-			if erasure.MayHaveLostGenerations = e.fenceIndex > 0; erasure.MayHaveLostGenerations && e.hasExpiredMount(erasure.WorkspaceID()) {
+			if erasure.MayHaveLostGenerations && e.hasExpiredMount(erasure.WorkspaceID()) {
 				return false
 			}
 			isDone, erasureErr := e.fetcher.AdvanceErasure(erasure)

@@ -593,8 +593,10 @@ type PurgeRecord struct {
 	FinishIndex uint64           `protobuf:"varint,6,opt,name=finish_index,json=finishIndex,proto3" json:"finish_index,omitempty"`
 	Copies      []*WorkspaceCopy `protobuf:"bytes,7,rep,name=copies,proto3" json:"copies,omitempty"`
 	// The workspace's bases that only forks could read at the last start.
-	BaseIds       [][]byte `protobuf:"bytes,8,rep,name=base_ids,json=baseIds,proto3" json:"base_ids,omitempty"`
-	FinishClock   int64    `protobuf:"varint,9,opt,name=finish_clock,json=finishClock,proto3" json:"finish_clock,omitempty"`
+	BaseIds     [][]byte `protobuf:"bytes,8,rep,name=base_ids,json=baseIds,proto3" json:"base_ids,omitempty"`
+	FinishClock int64    `protobuf:"varint,9,opt,name=finish_clock,json=finishClock,proto3" json:"finish_clock,omitempty"`
+	// Since version 3. GlobalRecord.fence_index at the last FinishPurge. If it is set, lost generations may have the purged content.
+	FenceIndex    uint64 `protobuf:"varint,10,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,11 +694,18 @@ func (x *PurgeRecord) GetFinishClock() int64 {
 	return 0
 }
 
+func (x *PurgeRecord) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
+}
+
 type ListPurgesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A finish_index.
 	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
-	// The fence_index that came with after_index. If it is set and not current, the list starts with the first recorded purge.
+	// The fence_index that came with after_index. If it is set and not current, the list also has every purge since the next fence.
 	FenceIndex    *uint64 `protobuf:"varint,2,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -918,7 +927,7 @@ const file_purge_proto_rawDesc = "" +
 	"\alayouts\x18\x01 \x03(\v2\x19.snapws.v1.UploadedLayoutR\alayouts\"F\n" +
 	"\x0eUploadedLayout\x12\x17\n" +
 	"\apack_id\x18\x01 \x01(\fR\x06packId\x12\x1b\n" +
-	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\xbe\x02\n" +
+	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\xdf\x02\n" +
 	"\vPurgeRecord\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -929,7 +938,10 @@ const file_purge_proto_rawDesc = "" +
 	"\ffinish_index\x18\x06 \x01(\x04R\vfinishIndex\x120\n" +
 	"\x06copies\x18\a \x03(\v2\x18.snapws.v1.WorkspaceCopyR\x06copies\x12\x19\n" +
 	"\bbase_ids\x18\b \x03(\fR\abaseIds\x12!\n" +
-	"\ffinish_clock\x18\t \x01(\x03R\vfinishClock\"j\n" +
+	"\ffinish_clock\x18\t \x01(\x03R\vfinishClock\x12\x1f\n" +
+	"\vfence_index\x18\n" +
+	" \x01(\x04R\n" +
+	"fenceIndex\"j\n" +
 	"\x11ListPurgesRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12$\n" +

@@ -75,6 +75,8 @@ func TestPurgeAfterAnOverrideErasesLostGenerations(t *testing.T) {
 	unrelatedMarker, unrelatedContent := f.newSecret()
 	f.commitFiles(first, "unrelated", "", map[string]string{"file": unrelatedContent})
 	f.requireFiles(first, "unrelated", map[string]string{"file": unrelatedContent})
+	f.runPurge("purge", "unrelated", "--before=2") // The override must not repeat it.
+	f.waitForRemaining(nil, "purge", "unrelated", "--before=2")
 	f.commitFiles(first, "ws", "", map[string]string{"secret": content, "kept": "kept"})
 	f.stopSurvivor()
 	for index := range 3 {

@@ -1,7 +1,9 @@
 package state_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,26 @@ func TestFenceChangesNothingAtVersion1(t *testing.T) {
 	defer batch.Close()
 	require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()+1))
 	require.True(t, batch.Empty(), "a replica of the first release writes nothing for this entry")
+}
+
+func TestPurgesSinceTheNextFenceAreListedAgain(t *testing.T) {
+	c := statetest.New(t)
+	for _, name := range []string{"before", "between", "after"} {
+		if name != "before" {
+			c.Advance(time.Second)
+			batch := c.DB.NewIndexedBatch()
+			require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()))
+			require.NoError(t, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+		}
+		c.Create(name)
+		finishPurge(t, c, name, 0)
+	}
+	response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{AfterIndex: c.GetIndex() + 100, FenceIndex: new(uint64(0))})
+	require.NoError(t, err)
+	require.False(t, response.IsIncomplete)
+	require.Len(t, response.Purges, 2)
+	for index, name := range []string{"between", "after"} {
+		require.Equal(t, name, response.Purges[index].Name)
+		require.NotZero(t, response.Purges[index].FenceIndex)
+	}
 }

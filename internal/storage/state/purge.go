@@ -204,6 +204,9 @@ func (t *transaction) finishPurge(finish *pb.FinishPurge) (*pb.Result, error) {
 		return &pb.Result{}, nil
 	}
 	record.FinishClock, t.global.PurgeIndex = t.global.Clock, t.global.Index
+	if t.isActive(format.StateVersion3) {
+		record.FenceIndex = t.global.FenceIndex
+	}
 	t.savePurge(record, t.global.Index)
 	t.startTimer(timerPurgeRecord, t.global.Clock, record.WorkspaceId, encodeNumber(record.FinishIndex))
 	return &pb.Result{}, nil

@@ -289,7 +289,8 @@ func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesRespon
 	defer catchFailure(&err)
 	global, afterIndex := v.getGlobal(), request.GetAfterIndex()
 	response := &pb.ListPurgesResponse{LastIndex: global.PurgeIndex, FenceIndex: new(global.FenceIndex)}
-	if request.FenceIndex != nil && request.GetFenceIndex() != global.FenceIndex {
+	isFenced := request.FenceIndex != nil && request.GetFenceIndex() != global.FenceIndex
+	if isFenced {
 		// after_index may belong to a lost entry, so it says nothing about the purges since the fence.
 		response.IsIncomplete, afterIndex = min(afterIndex, global.FenceIndex) < global.PrunedPurgeIndex, 0
 	} else {
@@ -301,6 +302,13 @@ func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesRespon
 	for suffix := range v.scan(makeKey(tablePurgeOrder), encodeNumber(afterIndex+1)) {
 		record := v.getPurge(suffix[8:])
 		record.Copies, record.BaseIds = nil, nil
+		if record.FinishIndex > global.FenceIndex { // Version 2 does not record it.
+			record.FenceIndex = global.FenceIndex
+		}
+		// Erasing again could drop the last copy of a file from a cache.
+		if isFenced && record.FinishIndex <= min(request.AfterIndex, global.FenceIndex) && record.FenceIndex <= request.GetFenceIndex() {
+			continue
+		}
 		if response.Purges = append(response.Purges, record); len(response.Purges) == maxPageLength {
 			response.LastIndex = record.FinishIndex
 			break
