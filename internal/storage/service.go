@@ -118,7 +118,11 @@ func (s *service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 }
 
 func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
-	if leaderID := request.GetKnownLeaderId(); leaderID != 0 {
+	if request.GetIsLinearizable() {
+		if err := s.replica.waitForRead(ctx, 0); err != nil {
+			return nil, err
+		}
+	} else if leaderID := request.GetKnownLeaderId(); leaderID != 0 {
 		ctx, cancel := context.WithTimeout(ctx, storageclient.LongPollPeriod)
 		defer cancel()
 		_ = s.replica.WaitForOtherLeader(ctx, leaderID) // An unchanged status is an answer too.

@@ -1857,8 +1857,10 @@ type GetNodeStatusRequest struct {
 	// It does not if its fence_index exceeds known_fence_index. A build that supports only version 2 never does.
 	KnownMembershipIndex uint64 `protobuf:"varint,4,opt,name=known_membership_index,json=knownMembershipIndex,proto3" json:"known_membership_index,omitempty"`
 	KnownFenceIndex      uint64 `protobuf:"varint,5,opt,name=known_fence_index,json=knownFenceIndex,proto3" json:"known_fence_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node first applies everything that was committed before the request, or fails. A build that supports only version 2 ignores it.
+	IsLinearizable bool `protobuf:"varint,6,opt,name=is_linearizable,json=isLinearizable,proto3" json:"is_linearizable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusRequest) Reset() {
@@ -1924,6 +1926,13 @@ func (x *GetNodeStatusRequest) GetKnownFenceIndex() uint64 {
 		return x.KnownFenceIndex
 	}
 	return 0
+}
+
+func (x *GetNodeStatusRequest) GetIsLinearizable() bool {
+	if x != nil {
+		return x.IsLinearizable
+	}
+	return false
 }
 
 type GetNodeStatusResponse struct {
@@ -2580,13 +2589,14 @@ const file_storage_proto_rawDesc = "" +
 	"\x0econflict_count\x18\x03 \x01(\x03R\rconflictCount\x12(\n" +
 	"\x10last_conflict_ns\x18\x04 \x01(\x03R\x0elastConflictNs\"L\n" +
 	"\x1aListContendedPathsResponse\x12.\n" +
-	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\x90\x02\n" +
+	"\x05paths\x18\x01 \x03(\v2\x18.snapws.v1.ContendedPathR\x05paths\"\xb9\x02\n" +
 	"\x14GetNodeStatusRequest\x12&\n" +
 	"\x0fknown_leader_id\x18\x01 \x01(\x04R\rknownLeaderId\x129\n" +
 	"\x16known_revocation_index\x18\x02 \x01(\x04H\x00R\x14knownRevocationIndex\x88\x01\x01\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\x124\n" +
 	"\x16known_membership_index\x18\x04 \x01(\x04R\x14knownMembershipIndex\x12*\n" +
-	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndexB\x19\n" +
+	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
+	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizableB\x19\n" +
 	"\x17_known_revocation_index\"\xb6\x04\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +

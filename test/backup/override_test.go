@@ -2,9 +2,11 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -136,4 +138,40 @@ func TestWatchEndsAtAnOverride(t *testing.T) {
 	event, err, _ := startWatch()()
 	require.NoError(t, err)
 	require.EqualValues(t, 2, event.Generation)
+}
+
+func TestWatchTakesNoFenceIndexFromAnEmptyNode(t *testing.T) {
+	t.Parallel()
+	source, location := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1}), t.TempDir()
+	source.Create("ws", "")
+	cluster := testcluster.Start(t, testcluster.Config{ExecutorCount: 1, BackupLocation: location, BackupName: createBackup(t, source, location).Name})
+	executor, emptied := cluster.Executors[0].Client, cluster.WaitForLeader()
+	_, err := commitFile(t.Context(), executor, "ws", "file", []byte("content"))
+	require.NoError(t, err)
+	for _, node := range cluster.Storage {
+		node.Kill()
+	}
+	emptied.Wipe()
+	emptied.Start()
+	countStatusRequests := func() float64 {
+		return emptied.ReadMetric("snapws_storage_request_duration_seconds", "method=GetNodeStatus")
+	}
+	testcluster.WaitUntil(t, "the emptied node answers", func() bool {
+		status, err := executor.GetClusterStatus(t.Context())
+		return err == nil && slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.State == "recovering" })
+	})
+	earlierCount, result := countStatusRequests(), make(chan error, 1)
+	go func() {
+		for { // A watch that starts during an outage may give up.
+			for _, watchErr := range executor.Watch(t.Context(), "ws", client.WatchOptions{After: new(uint64(1))}) {
+				if !errors.Is(watchErr, client.ErrUnavailable) || t.Context().Err() != nil {
+					result <- watchErr
+					return
+				}
+			}
+		}
+	}()
+	testcluster.WaitUntil(t, "the emptied node is asked for its status", func() bool { return countStatusRequests() > earlierCount })
+	cluster.StartAll()
+	require.NoError(t, <-result)
 }

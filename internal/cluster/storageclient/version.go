@@ -21,14 +21,10 @@ func (c *Client) QueryActive(ctx context.Context, version format.StateVersion) (
 	if c.IsActive(version) {
 		return true, nil
 	}
-	_, err := c.queryLeaderStatus(ctx)
-	return c.IsActive(version), err
-}
-
-func (c *Client) queryLeaderStatus(ctx context.Context) (*pb.GetNodeStatusResponse, error) {
-	return CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
+	_, err := CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
 		return c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{})
 	})
+	return c.IsActive(version), err
 }
 
 // RequireVersion fails with unavailable until version is active. feature names what needs it.

@@ -32,9 +32,11 @@ func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGener
 	}
 }
 
-// QueryFenceIndex returns the leader's GlobalRecord.fence_index.
+// QueryFenceIndex returns GlobalRecord.fence_index from a linearizable read. A node that is catching up has a lower one.
 func (c *Client) QueryFenceIndex(ctx context.Context) (uint64, error) {
-	status, err := c.queryLeaderStatus(ctx)
+	status, err := Read(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
+		return c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{IsLinearizable: true})
+	})
 	return status.GetFenceIndex(), err
 }
 
