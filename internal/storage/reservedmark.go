@@ -23,7 +23,8 @@ func (s *service) markReserved(ctx context.Context, workspaceID []byte, isRenewa
 		return nil
 	}
 	results := s.reservedMarks.DoChan(string(workspaceID), func() (any, error) {
-		return s.appendOwnCommand(context.WithoutCancel(ctx), &pb.Command{Operation: &pb.Command_MarkReserved{MarkReserved: &pb.MarkReserved{WorkspaceId: workspaceID}}})
+		operation := &pb.Command_MarkReserved{MarkReserved: &pb.MarkReserved{WorkspaceId: workspaceID}}
+		return s.appendOwnCommand(context.WithoutCancel(ctx), &pb.Command{Operation: operation})
 	})
 	if isRenewal {
 		return nil

@@ -43,7 +43,8 @@ func (p *proposer) newCommand(operation proto.Message) *pb.Command {
 }
 
 func (p *proposer) proposeOnce(command *pb.Command) *pb.Result {
-	response, err := storageclient.CallLeader(p.t.Context(), p.storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ProposeResponse, error) {
+	ctx := p.t.Context()
+	response, err := storageclient.CallLeader(ctx, p.storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ProposeResponse, error) {
 		return api.Propose(ctx, &pb.ProposeRequest{Command: command})
 	})
 	require.NoError(p.t, err)

@@ -32,7 +32,8 @@ func (t *transaction) addTombstone(workspace *pb.WorkspaceRecord) {
 		return
 	}
 	t.setRecord(makeKey(tableTombstone, workspace.Id), &pb.WorkspaceRecord{
-		Id: workspace.Id, Name: workspace.Name, Head: workspace.Head, RootId: workspace.RootId, Bases: workspace.Bases, HashesSummaryKeys: workspace.HashesSummaryKeys,
+		Id: workspace.Id, Name: workspace.Name, Head: workspace.Head, RootId: workspace.RootId, Bases: workspace.Bases,
+		HashesSummaryKeys: workspace.HashesSummaryKeys,
 	})
 	if key := makeKey(tableDeletedName, []byte(workspace.Name)); t.get(key) == nil {
 		t.set(key, workspace.Id)
