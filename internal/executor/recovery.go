@@ -14,7 +14,6 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
-	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -211,7 +210,9 @@ func (s *service) recoverInstance(ctx context.Context, i *instance) (isPublished
 		return false, err
 	}
 	spec := s.newSpec(i)
-	spec.Saved = i.commitState.AddCaptureOptions(snapshot.CaptureOptions{}).Saved
+	if spec.SavedTrees, err = i.commitState.ListSavedTrees(); err != nil {
+		slog.Warn("cannot read the paths of a pending commit", "directory", spec.Target, "error", err) // The next commit reports it.
+	}
 	recovered, err := s.backend.Recover(ctx, spec)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil

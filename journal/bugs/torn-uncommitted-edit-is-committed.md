@@ -14,18 +14,28 @@ and `commit --accept-torn-files` confirms a whole mount.
 A rename, link or `chmod` after the reboot moved the ctime out of the interval, and the next commit saved the torn file. Recovery now captures the mount once for each interval, before it attaches an overlay,
 and marks each suspect by its inode, size, mtime and atime (`snapshot/tornmarks.go`). Only a write or `touch -a`, which release 9f07e9e documents, ends a mark. `FS_NOATIME_FL` keeps a read from doing so.
 
+An independent tester (a model) broke those marks in four ways:
+
+| case | cause | fix |
+| --- | --- | --- |
+| A repeated `git add` saved an empty loose object. | Git sets both times of an object that exists, and any new time ended a mark. | Equal new times confirm nothing. A mark has the birth time, so a new file with its inode number is not refused, and a mark that has ended is deleted. |
+| `chmod` confirmed a file that equalled the saved one, beside a pending commit. | The scan compared only with the saved tree. | It also compares with the tree after the pending commit. |
+| An excluded file of 200 GiB left all files unmarked. | The scan's capture exceeded a workspace's limit. | A large file whose size no saved file has is judged without being read. |
+| A half-overwritten file was saved if it had been renamed before the scan. | Its saved size was looked up by its present path. | Each saved file that has left its path counts as its possible origin. |
+
 **Why not refuse every uncommitted file.** A file that the run synced must stay committable (K13, M9). Take two runs: one writes `a` and calls `fsync`; the other writes `a`, which the kernel
 writes back, and then `b`, which the power loss undoes. Both can leave the same bytes and metadata on the disk, so no check can accept the first and refuse the second.
 
-**Cost.** After an unclean shutdown, an intact uncommitted file that is empty, sparse, block-aligned or overwritten at its saved size needs a confirmation. The hashing of the first commit after it moves into recovery, and includes excluded files. Neither time was measured.
+**Cost.** After an unclean shutdown, an intact uncommitted file that is empty, sparse, block-aligned or overwritten at its saved size needs a confirmation. So does a new file that happens to have the size of a saved one that was deleted or changed. The hashing of the first commit after it moves into recovery, and includes small excluded files. Neither time was measured.
 
 **Not covered.**
 
 - The second run above: the saved file is an earlier version that the run's file really had. A file that was both overwritten in place and extended can also mix old and new blocks.
-- An append to a torn file counts as writing it again. On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` ends a mark.
+- The scan does not read the journal of an interrupted live rebase. If it fails, as for an unreadable file or more entries than a workspace may have, a `chmod` or rename still confirms a file. Both are known only from the code.
+- An append to a torn file, or `touch -m`, counts as writing it again. On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` ends a mark.
 - On a shared file system, a writeback error that another program's `syncfs` has seen while the executor was dead. The kernel keeps no record of it.
 
-**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation`, `TestLiveRebaseRefusesATornFile` and `TestMetadataChangeDoesNotConfirmATornFile` in `test/fault`.
+**Tests.** `TestFilesWithUnfinishedWritebackNeedAConfirmation`, `TestLiveRebaseRefusesATornFile`, `TestMetadataChangeDoesNotConfirmATornFile` and the others of `test/fault/tornfiles_test.go`.
 `TestTornFileIsCommittedAfterAnExtension` shows two open cases, as expected failures.
 
 The stricter check had weakened two older tests. An empty file refused the whole commit of `TestEditThatAPowerLossToreIsNotCommitted`, whatever became of the edits, so it now also commits each edit alone.

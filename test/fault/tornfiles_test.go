@@ -1,6 +1,9 @@
 package fault
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -237,4 +240,86 @@ func TestResumedTornFileKeepsItsModificationTime(t *testing.T) {
 	require.Equal(t, "1000000000\n", f.runScript(path, "stat -c %Y block"))
 	_, err = f.commit(path)
 	require.ErrorContains(t, err, `"block" may be incomplete`)
+}
+
+// Git sets both times of an object's file that exists, and does not write it again.
+func TestSettingBothTimesDoesNotConfirmATornFile(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, ": >object; : >recreated; sync -f .")
+		f.cutPower()
+		f.reboot()
+		f.runScript(path, "touch object; rm recreated; touch recreated")
+		_, err := f.commit(path)
+		require.ErrorContains(f.t, err, `"object" may be incomplete: `)
+		f.runScript(path, "touch -a -d 2001-01-01 object")
+		_, err = f.commit(path)
+		require.NoError(f.t, err)
+		f.executor.Kill()
+		f.executor.Restart()
+		f.runScript(path, "touch object; mv object moved")
+		_, err = f.commit(path)
+		require.NoError(f.t, err, "a confirmation lasts")
+	})
+}
+
+// The script syncs the states that a power loss leaves of an overwrite and of an append.
+func TestFileThatWasRenamedBeforeThePowerLossIsComparedWithItsSavedSize(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, "mkdir old; seq 9999 >old/overwritten; seq 8888 >old/intact; seq 99 >old/extended")
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, "echo x | dd of=old/overwritten conv=notrunc status=none; truncate --size=+5 old/extended; mv old new; sync -f .")
+		f.cutPower()
+		f.reboot()
+		f.runScript(path, "chmod -R go-rwx .")
+		_, err = f.commit(path)
+		require.ErrorContains(f.t, err, `"new/extended" may be incomplete, and so may 1 other file(s), such as ["new/overwritten"]`)
+	})
+}
+
+func TestTornFileIsComparedWithThePendingCommit(t *testing.T) {
+	for _, variant := range []string{testcluster.Overlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			path := f.mountOnDisk("run")
+			f.runScript(path, ": >notes")
+			_, err := f.commit(path)
+			require.NoError(t, err)
+			f.runScript(path, "seq 100 >notes")
+			f.Storage[0].Pause()
+			testcluster.WaitUntil(t, "a commit is pending", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				defer cancel()
+				_, err := f.executor.Client.Commit(ctx, path, client.CommitOptions{})
+				return strings.Contains(fmt.Sprint(err), "its result did not arrive in time") // Only the executor says so.
+			})
+			f.runScript(path, ": >notes; sync -f .")
+			f.cutPower()
+			f.Storage[0].Resume()
+			f.reboot()
+			f.runScript(path, "chmod 600 notes")
+			if _, err = f.commit(path); err == nil { // It reports the pending commit.
+				_, err = f.commit(path)
+			}
+			require.ErrorContains(t, err, `"notes" may be incomplete`)
+			require.Equal(t, "100\n", f.runScript(f.mountHead(), "wc -l <notes"))
+		})
+	}
+}
+
+func TestFileAboveTheWorkspaceLimitLeavesTornFilesMarked(t *testing.T) {
+	for _, variant := range []string{unlimitedOverlay, testcluster.Copy} {
+		t.Run(variant, func(t *testing.T) {
+			f := newDiskFixture(t, variant, "ext4")
+			path := f.mountOnDisk("run")
+			f.runScript(path, ": >edited; truncate --size=200G image; truncate --size=1M sparse; sync -f .")
+			f.cutPower()
+			f.reboot()
+			f.runScript(path, "rm image; chmod 600 edited sparse")
+			_, err := f.commit(path)
+			require.ErrorContains(t, err, `"edited" may be incomplete, and so may 1 other file(s), such as ["sparse"]`)
+		})
+	}
 }

@@ -68,8 +68,8 @@ type Spec struct {
 	BeforeCopy func(directory string)
 	// Caller must be permitted to use Target.
 	Caller Credentials
-	// Saved is CaptureOptions.Saved. Recover needs it to mark the files that a power loss may have torn.
-	Saved *manifest.Tree
+	// SavedTrees has CaptureOptions.Saved, and what a pending commit may turn it into. Recover needs them to mark the files that a power loss may have torn.
+	SavedTrees []manifest.Tree
 
 	// Changes are applied on top of Base before the mount is published.
 	Changes []manifest.Entry

@@ -1,8 +1,10 @@
 package snapshot
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"unsafe"
@@ -30,7 +32,13 @@ func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureO
 	} else if options.ConfirmTornFiles {
 		return nil, s.confirmTornFiles()
 	}
-	paths = s.listTornFiles(root, *options.Saved, tree, options.Selection, s.LossIntervals)
+	markCount := len(s.torn.changedNanos)
+	for path := range s.newTornCheck(*options.Saved, tree, s.LossIntervals).listTornFiles(root, options.Selection) {
+		paths = append(paths, path)
+	}
+	if len(s.torn.changedNanos) < markCount {
+		_ = s.storeTornState(tornMarksName) // A mark that has ended and stays on disk can only refuse its file again.
+	}
 	if len(paths) == 0 || options.AllowTornFiles {
 		return paths, nil
 	}
@@ -50,37 +58,59 @@ func (s *Scanner) findLastLossNanos() (endNanos int64) {
 	return endNanos
 }
 
-// listTornFiles returns the files of tree that differ from saved and may be incomplete. selection may be nil.
-func (s *Scanner) listTornFiles(root *node, saved, tree manifest.Tree, selection Selection, intervals []LossInterval) (paths []string) {
-	for before, after := range manifest.Diff(saved, tree) {
-		isSaved := before.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks)
-		if after.Kind != manifest.File || isSaved || selection != nil && !selection.Contains(after.Path) {
-			continue
-		}
-		if s.isTorn(root.findDescendant(after.Path), before, after, intervals) && !s.isWholeGitIndex(tree, after) {
-			paths = append(paths, after.Path)
-		}
-	}
-	return paths
+// A tornCheck compares a captured tree with saved content. Its methods need the Scanner's mutex.
+type tornCheck struct {
+	*Scanner
+	saved, tree manifest.Tree
+	intervals   []LossInterval
+	// replaced has the saved files whose paths have lost their content, by size. Each may have been renamed, and written in place.
+	replaced map[int64][]manifest.Entry
 }
 
-// isTorn reports whether file, whose node is n, has a mark, or last changed in one of intervals and may lack data.
-func (s *Scanner) isTorn(n *node, saved, file manifest.Entry, intervals []LossInterval) bool {
+func (s *Scanner) newTornCheck(saved, tree manifest.Tree, intervals []LossInterval) tornCheck {
+	check := tornCheck{s, saved, tree, intervals, map[int64][]manifest.Entry{}}
+	for before, after := range manifest.Diff(saved, tree) {
+		if before.Kind == manifest.File && before.Size > 0 && !slices.Equal(before.Chunks, after.Chunks) {
+			check.replaced[before.Size] = append(check.replaced[before.Size], before)
+		}
+	}
+	return check
+}
+
+// listTornFiles yields the paths and nodes of the files that differ from the saved ones and may be incomplete. selection may be nil.
+func (c tornCheck) listTornFiles(root *node, selection Selection) iter.Seq2[string, *node] {
+	return func(yield func(string, *node) bool) {
+		for before, after := range manifest.Diff(c.saved, c.tree) {
+			isSaved := before.Kind == manifest.File && slices.Equal(before.Chunks, after.Chunks)
+			if after.Kind != manifest.File || isSaved || selection != nil && !selection.Contains(after.Path) {
+				continue
+			}
+			if n := root.findDescendant(after.Path); c.isTorn(n, after) && !yield(after.Path, n) {
+				return
+			}
+		}
+	}
+}
+
+// isTorn reports whether file, whose node is n, has a mark, or last changed in one of the intervals and may lack data.
+func (c tornCheck) isTorn(n *node, file manifest.Entry) bool {
 	if !n.hasLocalData() {
 		return false
-	} else if s.hasTornMark(n, file.Path) {
-		return true
 	}
 	changedNanos := n.version.changedNanos
-	return changedNanos != 0 && slices.ContainsFunc(intervals, func(interval LossInterval) bool {
-		return interval.EndNanos > s.torn.confirmedNanos && interval.StartNanos <= changedNanos && changedNanos < interval.EndNanos
-	}) && !s.hasFinishedWriteback(saved, file)
+	isInInterval := changedNanos != 0 && slices.ContainsFunc(c.intervals, func(interval LossInterval) bool {
+		return interval.EndNanos > c.torn.confirmedNanos && interval.StartNanos <= changedNanos && changedNanos < interval.EndNanos
+	})
+	return (c.checkTornMark(n, file.Path) || isInInterval && !c.hasFinishedWriteback(file)) && !c.isWholeGitIndex(c.tree, file)
 }
 
 // hasFinishedWriteback reports whether the size of file shows that all of its data was written. Writeback stops at a block boundary or at
 // the end of a file, so only a size within a block is such an end. An unchanged size shows nothing, because blocks are overwritten in any order.
-func (s *Scanner) hasFinishedWriteback(saved, file manifest.Entry) bool {
-	return file.Size%blockSize != 0 && (file.Size != saved.Size || file.Size < blockSize) && !s.lacksData(saved, file)
+func (c tornCheck) hasFinishedWriteback(file manifest.Entry) bool {
+	saved, equallyLarge := c.saved.Get(file.Path), c.replaced[file.Size]
+	isOnlyRenamed := slices.ContainsFunc(equallyLarge, func(other manifest.Entry) bool { return slices.Equal(other.Chunks, file.Chunks) })
+	hasSavedSize := file.Size == saved.Size || len(equallyLarge) > 0 && !isOnlyRenamed
+	return file.Size%blockSize != 0 && (!hasSavedSize || file.Size < blockSize) && !c.lacksData(saved, file, !saved.Exists() && !isOnlyRenamed)
 }
 
 // isWholeGitIndex reports whether file is a Git index with a valid checksum. An index differs from its saved form also if it has not changed.
@@ -99,17 +129,24 @@ func (s *Scanner) isWholeGitIndex(tree manifest.Tree, file manifest.Entry) bool 
 }
 
 // lacksData reports whether a file has a range that was never written, or has grown by zeros. Formats that pad with zeros fill their last sector.
-func (s *Scanner) lacksData(saved, file manifest.Entry) bool {
+// With mayBeRenamed, it may have grown from any replaced file.
+func (c tornCheck) lacksData(saved, file manifest.Entry, mayBeRenamed bool) bool {
 	const sectorSize = 512
-	descriptor, err := openAt(s.Root, file.Path, fileFlags, s.resolveFlags)
+	descriptor, err := openAt(c.Root, file.Path, fileFlags, c.resolveFlags)
 	if err != nil {
 		return false // It has changed, which the commit reports.
 	}
 	defer unix.Close(descriptor)
-	if saved.Size > 0 && file.Size > saved.Size && file.Size%sectorSize != 0 {
-		tail := make([]byte, min(file.Size-saved.Size, file.Size%sectorSize))
-		if length, _ := unix.Pread(descriptor, tail, file.Size-int64(len(tail))); length == len(tail) && slices.Max(tail) == 0 {
+	tail := make([]byte, file.Size%blockSize)
+	if length, _ := unix.Pread(descriptor, tail, file.Size-int64(len(tail))); length == len(tail) && file.Size%sectorSize != 0 {
+		zeroCount := int64(len(tail) - len(bytes.TrimRight(tail, "\x00")))
+		if saved.Size > 0 && file.Size > saved.Size && zeroCount >= min(file.Size-saved.Size, file.Size%sectorSize) {
 			return true
+		}
+		for size := file.Size - zeroCount; mayBeRenamed && size < file.Size; size++ {
+			if len(c.replaced[size]) > 0 {
+				return true
+			}
 		}
 	}
 	return hasUnwrittenRange(descriptor, file.Size)

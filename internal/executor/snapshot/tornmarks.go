@@ -7,20 +7,24 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 // A rename, link or chmod moves a file's ctime out of its LossInterval, so each torn file is marked by its inode. The mark holds until
 // the file is written or `touch -a` confirms it. The inode gets FS_NOATIME_FL, so that a read cannot pass for that confirmation.
+// Setting both times confirms nothing: Git does that to an object's file in place of writing it again.
 
 // These files in ScannerConfig.TornFilesDirectory hold the fields of a tornState.
 const (
@@ -44,10 +48,19 @@ type tornMetadata struct {
 	Size          int64 `json:"size"`
 	ModifiedNanos int64 `json:"mtime"`
 	AccessedNanos int64 `json:"atime"`
+	// BirthNanos tells the file from a later one with its inode number.
+	BirthNanos int64 `json:"btime"`
 }
 
-func newTornMetadata(stat *unix.Stat_t) tornMetadata {
-	return tornMetadata{stat.Size, convertToNanos(stat.Mtim), convertToNanos(stat.Atim)}
+func newTornMetadata(descriptor int, stat *unix.Stat_t) tornMetadata {
+	identity, _ := GetIdentity(descriptor, "") // The descriptor is valid.
+	return tornMetadata{stat.Size, convertToNanos(stat.Mtim), convertToNanos(stat.Atim), identity.BirthNanos}
+}
+
+// isConfirmedBy reports whether the metadata can have become current by a write or `touch -a`.
+func (m tornMetadata) isConfirmedBy(current tornMetadata) bool {
+	isTouched := current.ModifiedNanos != m.ModifiedNanos && current.AccessedNanos != m.AccessedNanos && current.AccessedNanos == current.ModifiedNanos
+	return current.Size != m.Size || current.BirthNanos != m.BirthNanos || current != m && !isTouched
 }
 
 func (t *tornState) getFieldsByFileName() map[string]any {
@@ -99,8 +112,8 @@ func (s *Scanner) confirmTornFiles() error {
 	return err
 }
 
-// hasTornMark needs the mutex. It reports whether the file n at path is marked, and was neither written nor confirmed since.
-func (s *Scanner) hasTornMark(n *node, path string) bool {
+// checkTornMark needs the mutex. It reports whether the file n at path is marked, and removes the mark of one that was written or confirmed since.
+func (s *Scanner) checkTornMark(n *node, path string) bool {
 	changedNanos, isMarked := s.torn.changedNanos[n.version.inode]
 	if !isMarked {
 		return false
@@ -115,7 +128,11 @@ func (s *Scanner) hasTornMark(n *node, path string) bool {
 	if err != nil || stat.Ino != n.version.inode || convertToNanos(stat.Mtim) != n.version.modifiedNanos { // Only n describes the captured content.
 		return n.version.changedNanos <= changedNanos || n.version.size == marked.Size && n.version.modifiedNanos == marked.ModifiedNanos
 	}
-	return convertToNanos(stat.Ctim) <= changedNanos || newTornMetadata(&stat) == marked
+	if convertToNanos(stat.Ctim) <= changedNanos || !marked.isConfirmedBy(newTornMetadata(descriptor, &stat)) {
+		return true
+	}
+	delete(s.torn.changedNanos, stat.Ino)
+	return false
 }
 
 // HasTornMarkBetween reports whether a marked file had a ctime after startNanos and before endNanos, which its mark has replaced.
@@ -131,11 +148,11 @@ func (s *Scanner) HasTornMarkBetween(startNanos, endNanos int64) (bool, error) {
 	return false, err
 }
 
-// ScanTornFiles marks the torn files that differ from saved, once for each LossInterval. A backend calls it while it recovers a mount.
+// ScanTornFiles marks the torn files that differ from one of savedTrees, once for each LossInterval. A backend calls it while it recovers a mount.
 // It fails only if ctx ends. Another failure, as on a full disk, must not keep the run from its files:
 // their ctimes then still decide, and the next recovery scans again.
-func (s *Scanner) ScanTornFiles(ctx context.Context, saved *manifest.Tree) error {
-	if err := s.scanTornFiles(ctx, saved); err != nil && ctx.Err() != nil {
+func (s *Scanner) ScanTornFiles(ctx context.Context, savedTrees []manifest.Tree) error {
+	if err := s.scanTornFiles(ctx, savedTrees); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if err != nil {
 		slog.Warn("cannot mark the files that a power loss may have torn", "path", s.TornFilesDirectory, "error", err)
@@ -143,15 +160,15 @@ func (s *Scanner) ScanTornFiles(ctx context.Context, saved *manifest.Tree) error
 	return nil
 }
 
-func (s *Scanner) scanTornFiles(ctx context.Context, saved *manifest.Tree) error {
+func (s *Scanner) scanTornFiles(ctx context.Context, savedTrees []manifest.Tree) error {
 	s.mutex.Lock()
 	err := s.loadTornState()
 	isScanned := s.findLastLossNanos() <= max(s.torn.scannedNanos, s.torn.confirmedNanos)
 	s.mutex.Unlock()
-	if err != nil || isScanned || saved == nil {
+	if err != nil || isScanned || len(savedTrees) == 0 {
 		return err
 	}
-	capture, err := s.Capture(ctx, CaptureOptions{Saved: saved, SinglePass: true})
+	capture, unread, err := s.captureForTornScan(ctx, savedTrees)
 	if err != nil {
 		return err
 	}
@@ -160,11 +177,51 @@ func (s *Scanner) scanTornFiles(ctx context.Context, saved *manifest.Tree) error
 	defer s.mutex.Unlock()
 	// A run can change the ctimes in a copy during the capture.
 	intervals := append(slices.Clone(s.LossIntervals), LossInterval{StartNanos: s.createdNanos, EndNanos: math.MaxInt64})
-	if err := s.markTornFiles(capture.root, s.listTornFiles(capture.root, *saved, capture.Tree, nil, intervals)); err != nil {
+	torn := map[string]*node{}
+	for _, saved := range savedTrees {
+		check := s.newTornCheck(saved, capture.Tree, intervals)
+		maps.Insert(torn, check.listTornFiles(capture.root, nil))
+		for path, n := range unread {
+			if check.isTorn(n, manifest.Entry{Path: path, Kind: manifest.File, Size: n.version.size}) {
+				torn[path] = n
+			}
+		}
+	}
+	if err := s.markTornFiles(torn); err != nil {
 		return err
 	}
 	s.torn.scannedNanos = s.findLastLossNanos()
 	return s.storeTornState(tornScanName)
+}
+
+// captureForTornScan includes the paths that a commit excludes, because a run can move their files. They may exceed the limits of a workspace,
+// so a large file whose size shows that it equals no saved one is left out of the capture, and returned in unread.
+func (s *Scanner) captureForTornScan(ctx context.Context, savedTrees []manifest.Tree) (_ *Capture, unread map[string]*node, _ error) {
+	isSavedSize := map[int64]bool{}
+	for _, tree := range append([]manifest.Tree{s.baseTree}, savedTrees...) {
+		for entry := range tree.All() {
+			isSavedSize[entry.Size] = true
+		}
+	}
+	var mutex sync.Mutex
+	unread = map[string]*node{}
+	exclude := func(path string, _ bool) bool {
+		var stat unix.Stat_t
+		descriptor, err := openAt(s.Root, path, unix.O_PATH, s.resolveFlags)
+		if err != nil {
+			return false
+		}
+		defer unix.Close(descriptor)
+		if unix.Fstat(descriptor, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Size <= chunk.MaxSize || isSavedSize[stat.Size] {
+			return false
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		unread[path] = &node{kind: manifest.File, version: newFileVersion(&stat)}
+		return true
+	}
+	capture, err := s.Capture(ctx, CaptureOptions{Saved: &savedTrees[0], SinglePass: true, Exclude: exclude})
+	return capture, unread, err
 }
 
 // MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until they are written or confirmed.
@@ -175,17 +232,22 @@ func (c *Capture) MarkTornFiles(paths []string) error {
 	if err := c.scanner.loadTornState(); err != nil {
 		return err
 	}
-	return c.scanner.markTornFiles(c.root, paths)
+	nodes := map[string]*node{}
+	for _, path := range paths {
+		nodes[path] = c.root.findDescendant(path)
+	}
+	return c.scanner.markTornFiles(nodes)
 }
 
-// markTornFiles needs the mutex. It marks all of paths that it can. The flag changes a file's ctime, so its mark must be on disk first.
-func (s *Scanner) markTornFiles(root *node, paths []string) (pathErr error) {
-	if len(paths) == 0 {
+// markTornFiles needs the mutex. It marks all of nodes, which are indexed by path, that it can.
+// The flag changes a file's ctime, so its mark must be on disk first.
+func (s *Scanner) markTornFiles(nodes map[string]*node) (pathErr error) {
+	if len(nodes) == 0 {
 		return nil
 	}
 	for _, setsFlag := range []bool{false, true} {
-		for _, path := range paths {
-			if err := s.markTornFile(root.findDescendant(path), path, setsFlag); err != nil {
+		for path, n := range nodes {
+			if err := s.markTornFile(n, path, setsFlag); err != nil {
 				pathErr = err
 			}
 		}
@@ -215,6 +277,6 @@ func (s *Scanner) markTornFile(n *node, path string, setsFlag bool) error {
 		_ = unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noAccessTimeFlag))
 	}
 	err = unix.Fstat(descriptor, &stat)
-	s.torn.metadata[stat.Ino] = newTornMetadata(&stat)
+	s.torn.metadata[stat.Ino] = newTornMetadata(descriptor, &stat)
 	return os.NewSyscallError("fstat", err)
 }

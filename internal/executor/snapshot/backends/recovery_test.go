@@ -218,3 +218,14 @@ func TestStoredCopyRecord(t *testing.T) {
 	f.requireRecoveryFailure(mount.Spec, "stopped before the snapshot was on disk")
 	require.FileExists(t, mount.Target+"/file")
 }
+
+// An earlier release did not sync that file before it published a copy.
+func TestCopyThatLostItsDirectoryIdentitiesIsDamaged(t *testing.T) {
+	f := newFixture(t, variantCopy)
+	mount := f.mount(f.createBase("mkdir directory; echo 1 >directory/file"))
+	f.stop()
+	require.NoError(t, writeFile(f.getPath("state/copy/mounts", mount.ID.String(), "directories.json"), ""))
+	f.open()
+	_, err := f.recover(mount.Spec).Capture(f.Context(), snapshot.CaptureOptions{})
+	f.requireCode(err, apierror.BaseDamaged)
+}

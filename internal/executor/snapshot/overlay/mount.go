@@ -179,7 +179,7 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) (err error) {
 	if err := m.openUpper(spec, false); err != nil {
 		return err
 	}
-	if err := m.scanner.ScanTornFiles(ctx, spec.Saved); err != nil {
+	if err := m.scanner.ScanTornFiles(ctx, spec.SavedTrees); err != nil {
 		return err
 	}
 	device, birth, err := statRoot(m.target.Parent, m.target.Name)

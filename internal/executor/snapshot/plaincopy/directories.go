@@ -5,12 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/platform/durable"
 )
 
 // A copy does not show which of its directories and files came from the base, so their identities are stored beside the record.
@@ -19,16 +20,17 @@ func (m *mount) getDirectoriesPath() string {
 	return filepath.Join(m.backend.state.GetPath(m.id), "directories.json")
 }
 
-// saveBaseDirectories follows Populate. The file reaches the disk with the copy, in syncBaseDirectories.
+// saveBaseDirectories follows Populate.
 func (m *mount) saveBaseDirectories(spec snapshot.Spec) error {
 	m.baseDirectories = m.scanner.ListBaseDirectories(spec.Base.Tree())
 	var data bytes.Buffer
 	if err := json.NewEncoder(&data).Encode(m.baseDirectories); err != nil {
 		return err
 	}
-	return os.WriteFile(m.getDirectoriesPath(), data.Bytes(), 0o600)
+	return durable.WriteFile(m.getDirectoriesPath(), data.Bytes(), 0o600)
 }
 
+// syncBaseDirectories flushes the file of an earlier release.
 func (m *mount) syncBaseDirectories() error {
 	file, err := os.Open(m.getDirectoriesPath())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -40,19 +42,19 @@ func (m *mount) syncBaseDirectories() error {
 	return file.Sync()
 }
 
-// loadBaseDirectories leaves them nil for a mount of an earlier release. After any other failure, every directory counts as replaced.
-func (m *mount) loadBaseDirectories() {
+// loadBaseDirectories leaves them nil for a mount of the first release.
+func (m *mount) loadBaseDirectories() error {
 	data, err := os.ReadFile(m.getDirectoriesPath())
 	if errors.Is(err, fs.ErrNotExist) {
-		return
+		return nil
+	} else if err != nil {
+		return err
 	}
 	m.baseDirectories = snapshot.BaseDirectories{}
-	if err == nil {
-		err = json.NewDecoder(bytes.NewReader(data)).Decode(&m.baseDirectories)
+	if err := json.Unmarshal(data, &m.baseDirectories); err != nil { // Every directory would count as replaced by the run.
+		_ = m.flusher.MarkDataLost(fmt.Sprintf("decode %q: %v", m.getDirectoriesPath(), err)) // Every capture reports it.
 	}
-	if err != nil {
-		slog.Warn("cannot read the identities of a mount's directories", "mount", m.id, "error", err)
-	}
+	return nil
 }
 
 // endingCapturer captures a mount whose mutex is held, and which may be hidden.

@@ -133,10 +133,7 @@ func (m *mount) populate(ctx context.Context, spec snapshot.Spec) error {
 	if err := owner.apply(m.root); err != nil {
 		return snapshot.NewPathError("set the owner of", m.target.Path, err)
 	}
-	if err := flush(); err != nil {
-		return err
-	}
-	return m.syncBaseDirectories()
+	return flush()
 }
 
 func (o ownership) apply(directory int) error {
@@ -174,7 +171,6 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 		return errors.New("the machine stopped before the snapshot was on disk, so lost data cannot be told from changes: " +
 			"copy what you need out of the directory, then discard the mount")
 	}
-	m.loadBaseDirectories()
 	err := m.openRoot(m.target.Name, spec)
 	if identity, _ := snapshot.GetIdentity(m.root, ""); errors.Is(err, unix.ENOENT) || err == nil && identity != m.record.Identity {
 		return m.target.NewMissingError()
@@ -183,10 +179,10 @@ func (m *mount) resume(ctx context.Context, spec snapshot.Spec) error {
 	}
 	m.recordRestart()
 	m.checkFlushStamp()
-	if err := errors.Join(m.scanner.RestoreModes(), m.checkUnsyncedCopy(ctx)); err != nil {
+	if err := errors.Join(m.loadBaseDirectories(), m.scanner.RestoreModes(), m.checkUnsyncedCopy(ctx)); err != nil {
 		return err
 	}
-	if err := m.scanner.ScanTornFiles(ctx, spec.Saved); err != nil {
+	if err := m.scanner.ScanTornFiles(ctx, spec.SavedTrees); err != nil {
 		return err
 	}
 	return m.attachReadOnlyBind()
