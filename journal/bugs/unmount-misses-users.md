@@ -18,4 +18,9 @@ A read-only bind mount now keeps a mount busy even without a process inside.
 
 **Not covered.** Without root, other users' processes. A reader in a bind mount that was detached while the overlay itself is in place.
 
+**Failed attempt.** The kernel lists no detached mount, so only its users show it. Comparing the device of every thread's directories and descriptors at each unmount passed the test below.
+It took 148 to 248 ms, and 135 to 189 ms of processor time, against 0.3 to 0.6 ms for the listing of mounts (five runs; 1,170 processes with 4,500 threads on 32 cores at a load of 100).
+It was not kept: at 111 runs a second that is about 18 cores on such a machine, and it grows with each executor there. Scans of that kind for each unmount [have collapsed a machine before](../unmount.md).
+A scan that all executors share was not tried. It would have to tell a reader from the detached clone that each executor holds of its own mounts, and to cover all their PID namespaces.
+
 **Tests.** `internal/executor/snapshot/backends/users_test.go`. `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs` shows the open case, as an expected failure.
