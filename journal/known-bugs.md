@@ -8,7 +8,8 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 ### 1. [A file that an editor replaced and the run then moved is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
 
 - **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps at most half of the old content, or `r` is created again (P1, X38).
-  [conflicts.md](../docs/conflicts.md#moved-files) has a rarer case on the overlay backend.
+  Also [`ln r s; sed -i 1d r; mv r build/r`](bugs/replaced-and-restored-moves-were-lost.md), where the link counts as the move. On the overlay backend, also a source and an output with one time in the base
+  that are [written in place and exchanged](bugs/edited-file-hid-a-move.md), and the case in [conflicts.md](../docs/conflicts.md#moved-files).
 - **Cause:** The result has the same inodes, bytes and times as a build that deletes its input, whose output must be omitted.
 - **Why no fix:** It needs a record of each rename, which neither backend has.
 - **Test:** `TestReplacedAndMovedFileIsLost` in `test/knownbugs`, as an expected failure.
@@ -26,6 +27,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The volume is an ext4 in a sparse file, which has accepted writes that it cannot store (M8). Nothing wrong is committed.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
+
+### 4. [`unmount` drops the uncommitted deletion of a file that a replayed step created](bugs/unmount-drops-a-reverted-replay.md)
+
+- **Trigger:** A rerun from the first run's generation replays the step that created a file, and deletes the file. `status` lists no change, `unmount` exits 0, and the head keeps the file.
+- **Cause:** The mount's base lacks the file, so the mount has no change there. Only a commit or rebase compares that path with the head (I6).
+- **Suggested fix:** Count such a path as a change in `status` and `unmount`. No fix was tried.
+- **Test:** `TestUnmountDropsARevertedReplay` in `test/writeback`, as an expected failure.
 
 ### 6. [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
@@ -176,7 +184,8 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 
 - A caller that cannot write the mount's root, or uses the Connect API directly, leaves no record of a call without a reply. So its [plain commit](bugs/plain-commit-after-an-unstored-request.md) can lack the first one's conditions,
   its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
-- A rerun's [reversal of a replayed change](bugs/deletion-of-a-replayed-file-is-dropped.md) is not listed by `status`, does not make `unmount` refuse, and is not in a checkpoint.
+- An excluded copy of a deleted file, or a file derived from it, [counts as its move](bugs/replaced-and-restored-moves-were-lost.md) and is saved.
+- Excluded entries [count against the limit on entries](bugs/excluded-file-counted-against-the-limit.md) in a commit that deletes a file.
 - On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md).
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
