@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/dev/bench/scrape"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -159,6 +160,10 @@ func TestWatchTakesNoFenceIndexFromAnEmptyNode(t *testing.T) {
 	testcluster.WaitUntil(t, "the emptied node answers", func() bool {
 		status, err := executor.GetClusterStatus(t.Context())
 		return err == nil && slices.ContainsFunc(status.Nodes, func(node client.Node) bool { return node.State == "recovering" })
+	})
+	testcluster.WaitUntil(t, "the emptied node serves its metrics", func() bool {
+		_, err := scrape.ReadMetrics(t.Context(), emptied.MetricsURL)
+		return err == nil
 	})
 	earlierCount, result := countStatusRequests(), make(chan error, 1)
 	go func() {
