@@ -301,6 +301,7 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		call = c.service.CommitPaths
 	}
 	response, err := mutate(ctx, c, call, request)
+	var revocationErr error
 	if response.GetNeedsAcknowledgement() {
 		if c.acknowledgeCommit(ctx, request) != nil {
 			// The commit is saved in any case. If this fails too, the next one reports it again.
@@ -310,10 +311,11 @@ func (c *Client) Commit(ctx context.Context, directory string, options CommitOpt
 		if acknowledgeErr := c.acknowledgeCommit(ctx, request); acknowledgeErr != nil {
 			// A later commit could still execute under this request's options, so the refusal is not final.
 			err = newError(ErrOutcomeUnknown, "the executor may still hold the request (%s), which it had answered with: %s", acknowledgeErr, failure)
+			revocationErr = requestrecord.WriteRevocation(request) // The executor may have forgotten the request all the same.
 		}
 	}
 	if errors.Is(err, ErrOutcomeUnknown) {
-		if recordErr := requestrecord.Write(request); recordErr != nil {
+		if recordErr := cmp.Or(requestrecord.Write(request), revocationErr); recordErr != nil {
 			failure, _ := errors.AsType[*Error](err)
 			failure.Message += fmt.Sprintf("; only a repeat with the same options is sure to have its conditions, which cannot be recorded at %q: %s", path, recordErr)
 		}

@@ -21,6 +21,8 @@ var errNotAwaited = apierror.New(apierror.NotFound, "acknowledgement_id is not t
 // An awaitedAcknowledgement stands for the last answer of Commit on a mount, until the next Commit or its acknowledgement.
 type awaitedAcknowledgement struct {
 	id string
+	// refusalID is id if the answer was an error, or else empty.
+	refusalID string
 	// holdsLock is true while the mount stays acquired. Whoever clears it must release the mount.
 	holdsLock atomic.Bool
 }
@@ -59,6 +61,9 @@ func (m *mount) settleAnswer(ctx context.Context, acknowledgementID string, answ
 	case !answer.NeedsAcknowledgement:
 	case acknowledgementID != "":
 		awaited := &awaitedAcknowledgement{id: acknowledgementID}
+		if answer.Err != nil {
+			awaited.refusalID = acknowledgementID
+		}
 		awaited.holdsLock.Store(!isDisconnected)
 		if m.awaited.Store(awaited); answer.Err == nil {
 			answer.Response.NeedsAcknowledgement = true
@@ -78,7 +83,7 @@ func (m *mount) settleAnswer(ctx context.Context, acknowledgementID string, answ
 		// The caller cannot acknowledge, and may have stopped waiting.
 		answer.Response, answer.Err = nil, apierror.New(apierror.OutcomeUnknown, "the result of the commit of %q came too late; repeat the same commit", m.directory)
 	default:
-		if err := m.commitState.Acknowledge(); err != nil {
+		if err := m.commitState.Acknowledge(""); err != nil {
 			slog.Warn("the next commit reports this one's result again", "directory", m.directory, "error", err)
 		}
 	}
@@ -104,7 +109,15 @@ func (s *service) AcknowledgeCommit(ctx context.Context, request *pb.Acknowledge
 	if m.isRemoved || !m.awaited.CompareAndSwap(awaited, nil) {
 		return nil, errNotAwaited
 	}
-	return &pb.AcknowledgeCommitResponse{}, m.commitState.Acknowledge()
+	return &pb.AcknowledgeCommitResponse{}, m.commitState.Acknowledge(awaited.refusalID)
+}
+
+// revokeAcknowledgement undoes the acknowledgement of a refusal on an acquired mount, or keeps one that is still in transit from taking effect.
+func (m *mount) revokeAcknowledgement(refusalID string) error {
+	if awaited := m.awaited.Load(); awaited != nil && awaited.refusalID == refusalID {
+		m.awaited.Store(nil)
+	}
+	return m.commitState.RevokeAcknowledgement(refusalID)
 }
 
 // checkReported refuses to end an acquired mount whose applied commit no caller knows of.

@@ -77,7 +77,10 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	if recoveryErr == nil && m.checkReported() != nil {
 		recoveryErr = m.checkInPlace() // A repeat gets its result although nothing can be captured.
 	}
-	answer := m.commitState.AnswerCommit(ctx, request, recoveryErr, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	isUnchanged := func() bool {
+		return recoveryErr == nil && m.isUnchanged(ctx, s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}))
+	}
+	answer := m.commitState.AnswerCommit(ctx, request, recoveryErr, isUnchanged, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
 		if recoveryErr != nil {
 			return nil, recoveryErr
 		}

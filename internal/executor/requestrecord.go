@@ -39,6 +39,9 @@ func (s *service) adoptRecords(m *mount) error {
 	if err := unix.Fstat(root, &status); err != nil || !m.snapshot.OwnsDirectory(snapshot.FileID{Device: status.Dev, Inode: status.Ino}) {
 		return err
 	}
+	if err := consumeValue(root, requestrecord.RevocationName, m.revokeAcknowledgement); err != nil {
+		return err
+	}
 	if err := consumeValue(root, requestrecord.AcknowledgementName, m.commitState.AdoptAcknowledgement); err != nil {
 		return err
 	}
@@ -54,13 +57,12 @@ func (s *service) adoptRecords(m *mount) error {
 	if err != nil {
 		return err
 	}
-	// A record without conditions may stand for one of the others, so it comes last.
-	for _, hasConditions := range []bool{true, false} {
-		for _, name := range slices.Sorted(maps.Keys(records)) {
-			if record := records[name]; requestrecord.HasConditions(record) == hasConditions && s.isOwnRecord(m, record) {
-				if err := m.commitState.AdoptRequest(record); err != nil {
-					return err
-				}
+	names := slices.Sorted(maps.Keys(records))
+	slices.SortStableFunc(names, func(a, b string) int { return getAdoptionRank(records[a]) - getAdoptionRank(records[b]) })
+	for _, name := range names {
+		if s.isOwnRecord(m, records[name]) {
+			if err := m.commitState.AdoptRequest(records[name]); err != nil {
+				return err
 			}
 		}
 	}
@@ -70,6 +72,18 @@ func (s *service) adoptRecords(m *mount) error {
 		}
 	}
 	return nil
+}
+
+// getAdoptionRank puts an empty record after those with conditions, one of which it may stand for, and before the others, which would hide it.
+func getAdoptionRank(record *pb.CommitRequest) int {
+	switch {
+	case requestrecord.HasConditions(record):
+		return 0
+	case !requestrecord.HasOptions(record):
+		return 1
+	default:
+		return 2
+	}
 }
 
 // consumeValue passes adopt the value of an attribute, if that exists, and then removes it.

@@ -987,7 +987,8 @@ type CommitState struct {
 	// The sequence number of the mount's last change set. A rebase keeps it.
 	ChangeSetCount uint64 `protobuf:"varint,5,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
 	// The change sets whose paths the executor has forgotten. Any change may belong to them.
-	ForgottenChangeSetIds [][]byte `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
+	ForgottenChangeSetIds [][]byte             `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
+	AcknowledgedRefusal   *AcknowledgedRefusal `protobuf:"bytes,22,opt,name=acknowledged_refusal,json=acknowledgedRefusal,proto3" json:"acknowledged_refusal,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1085,6 +1086,74 @@ func (x *CommitState) GetForgottenChangeSetIds() [][]byte {
 	return nil
 }
 
+func (x *CommitState) GetAcknowledgedRefusal() *AcknowledgedRefusal {
+	if x != nil {
+		return x.AcknowledgedRefusal
+	}
+	return nil
+}
+
+// What the last acknowledgement of an error removed from a CommitState. Its client can still report outcome_unknown, if the reply was lost.
+type AcknowledgedRefusal struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	AcknowledgementId string                 `protobuf:"bytes,1,opt,name=acknowledgement_id,json=acknowledgementId,proto3" json:"acknowledgement_id,omitempty"`
+	OpenRequest       *OpenRequest           `protobuf:"bytes,2,opt,name=open_request,json=openRequest,proto3" json:"open_request,omitempty"`
+	Unreported        *CommitOutcome         `protobuf:"bytes,3,opt,name=unreported,proto3" json:"unreported,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *AcknowledgedRefusal) Reset() {
+	*x = AcknowledgedRefusal{}
+	mi := &file_mount_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgedRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgedRefusal) ProtoMessage() {}
+
+func (x *AcknowledgedRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgedRefusal.ProtoReflect.Descriptor instead.
+func (*AcknowledgedRefusal) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AcknowledgedRefusal) GetAcknowledgementId() string {
+	if x != nil {
+		return x.AcknowledgementId
+	}
+	return ""
+}
+
+func (x *AcknowledgedRefusal) GetOpenRequest() *OpenRequest {
+	if x != nil {
+		return x.OpenRequest
+	}
+	return nil
+}
+
+func (x *AcknowledgedRefusal) GetUnreported() *CommitOutcome {
+	if x != nil {
+		return x.Unreported
+	}
+	return nil
+}
+
 // The generation that a live rebase moved a mount to. Storage does not pin it. The mount's saved paths
 // hold its difference from the pinned generation, and no path has an older base.
 type RebasedBase struct {
@@ -1104,7 +1173,7 @@ type RebasedBase struct {
 
 func (x *RebasedBase) Reset() {
 	*x = RebasedBase{}
-	mi := &file_mount_proto_msgTypes[9]
+	mi := &file_mount_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1185,7 @@ func (x *RebasedBase) String() string {
 func (*RebasedBase) ProtoMessage() {}
 
 func (x *RebasedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[9]
+	mi := &file_mount_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1198,7 @@ func (x *RebasedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebasedBase.ProtoReflect.Descriptor instead.
 func (*RebasedBase) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{9}
+	return file_mount_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebasedBase) GetGeneration() uint64 {
@@ -1298,7 +1367,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
 	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\x12*\n" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
-	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\"\xcf\x03\n" +
+	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\"\xa2\x04\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1311,7 +1380,14 @@ const file_mount_proto_rawDesc = "" +
 	"\vsuperseding\x18\x15 \x01(\v2\x18.snapws.v1.CommitOutcomeR\vsuperseding\x120\n" +
 	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x12(\n" +
 	"\x10change_set_count\x18\x05 \x01(\x04R\x0echangeSetCount\x127\n" +
-	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\"\xbd\x01\n" +
+	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x12Q\n" +
+	"\x14acknowledged_refusal\x18\x16 \x01(\v2\x1e.snapws.v1.AcknowledgedRefusalR\x13acknowledgedRefusal\"\xb9\x01\n" +
+	"\x13AcknowledgedRefusal\x12-\n" +
+	"\x12acknowledgement_id\x18\x01 \x01(\tR\x11acknowledgementId\x129\n" +
+	"\fopen_request\x18\x02 \x01(\v2\x16.snapws.v1.OpenRequestR\vopenRequest\x128\n" +
+	"\n" +
+	"unreported\x18\x03 \x01(\v2\x18.snapws.v1.CommitOutcomeR\n" +
+	"unreported\"\xbd\x01\n" +
 	"\vRebasedBase\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1334,7 +1410,7 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
 	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
@@ -1345,55 +1421,59 @@ var file_mount_proto_goTypes = []any{
 	(*CommitOutcome)(nil),         // 6: snapws.v1.CommitOutcome
 	(*OpenRequest)(nil),           // 7: snapws.v1.OpenRequest
 	(*CommitState)(nil),           // 8: snapws.v1.CommitState
-	(*RebasedBase)(nil),           // 9: snapws.v1.RebasedBase
-	nil,                           // 10: snapws.v1.LocalMount.LabelsEntry
-	nil,                           // 11: snapws.v1.LocalMount.ExemptFilesEntry
-	nil,                           // 12: snapws.v1.CheckpointDescription.ExemptFilesEntry
-	(*WorkspaceInfo)(nil),         // 13: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),                 // 14: snapws.v1.Owner
-	(*MountRequest)(nil),          // 15: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 16: snapws.v1.Entry
-	(ChangeRole)(0),               // 17: snapws.v1.ChangeRole
-	(*Command)(nil),               // 18: snapws.v1.Command
-	(*CommitResponse)(nil),        // 19: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 20: snapws.v1.PathRules
-	(*Error)(nil),                 // 21: snapws.v1.Error
-	(*CommitRequest)(nil),         // 22: snapws.v1.CommitRequest
+	(*AcknowledgedRefusal)(nil),   // 9: snapws.v1.AcknowledgedRefusal
+	(*RebasedBase)(nil),           // 10: snapws.v1.RebasedBase
+	nil,                           // 11: snapws.v1.LocalMount.LabelsEntry
+	nil,                           // 12: snapws.v1.LocalMount.ExemptFilesEntry
+	nil,                           // 13: snapws.v1.CheckpointDescription.ExemptFilesEntry
+	(*WorkspaceInfo)(nil),         // 14: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 15: snapws.v1.Owner
+	(*MountRequest)(nil),          // 16: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 17: snapws.v1.Entry
+	(ChangeRole)(0),               // 18: snapws.v1.ChangeRole
+	(*Command)(nil),               // 19: snapws.v1.Command
+	(*CommitResponse)(nil),        // 20: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 21: snapws.v1.PathRules
+	(*Error)(nil),                 // 22: snapws.v1.Error
+	(*CommitRequest)(nil),         // 23: snapws.v1.CommitRequest
 }
 var file_mount_proto_depIdxs = []int32{
-	13, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	14, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	14, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
-	10, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	11, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
-	15, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	16, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	17, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	18, // 8: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	14, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	15, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	15, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	11, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
+	12, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
+	16, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	17, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	18, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	19, // 8: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
 	1,  // 9: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	19, // 10: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	16, // 11: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	20, // 12: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	20, // 10: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	17, // 11: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	21, // 12: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
 	8,  // 13: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
 	1,  // 14: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
 	5,  // 15: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	12, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
+	13, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
 	4,  // 17: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
-	19, // 18: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	21, // 19: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	22, // 20: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
-	22, // 21: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	21, // 22: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	20, // 18: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	22, // 19: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	23, // 20: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	23, // 21: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	22, // 22: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
 	2,  // 23: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
 	6,  // 24: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
 	7,  // 25: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
 	6,  // 26: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	9,  // 27: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	10, // 27: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	9,  // 28: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
+	7,  // 29: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
+	6,  // 30: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1410,7 +1490,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -350,6 +350,55 @@ func TestRefusalIsFinalOnlyOnceItIsAcknowledged(t *testing.T) {
 	r.commitWithoutReply(unacknowledgingClient, guardedJob).failCommit(guardedJob, client.ErrConflict)
 }
 
+func TestRefusalIsRepeatedAfterTheReplyToItsAcknowledgementIsLost(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		lossyClient := newClientWithoutReplies(t, cluster)
+		unacknowledgedClient := newProxiedClient(t, cluster, func(response *http.Response) error {
+			if strings.HasSuffix(response.Request.URL.Path, "/AcknowledgeCommit") {
+				return http.ErrAbortHandler
+			}
+			return nil
+		})
+		w := newWorkspace(t, cluster, "echo 1 > input")
+		inheriting, rebased, applied := w.mount(0, "cp input output"), w.mount(0, "cp input second"), w.mount(0, "echo 1 > third")
+		applied.commitWithoutReply(lossyClient, plain).execute("echo 3 > input")
+		w.change("echo 2 > input")
+		guarded := client.CommitOptions{RequireUnchanged: []string{"input"}}
+		inheriting.commitWithoutReply(lossyClient, guardedJob).commitWithoutReply(unacknowledgedClient, plain)
+		rebased.commitWithoutReply(lossyClient, guarded).rebase(client.RebaseOptions{})
+		rebased.commitWithoutReply(unacknowledgedClient, guarded)
+		applied.commitWithoutReply(unacknowledgedClient, plain)
+		cluster.Executors[0].Restart()
+
+		inheriting.failCommit(plain, client.ErrConflict)
+		require.True(t, inheriting.commit(plain).Changed, "the repeat has acknowledged the refusal")
+		rebased.failCommit(guarded, client.ErrConflict)
+		require.EqualValues(t, 2, applied.failCommit(plain, client.ErrConflict).CommittedGeneration)
+	})
+}
+
+func TestAppliedCommitIsReportedAfterAnInterruptedRepeatAndARebase(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	lossyClient, guarded := newClientWithoutReplies(t, cluster), client.CommitOptions{RequireUnchanged: []string{"input"}}
+	for _, hasLaterChange := range []bool{false, true} {
+		w := newWorkspace(t, cluster, "echo 1 > input")
+		r := w.mount(0, "cp input output").commitWithoutReply(lossyClient, guarded)
+		r.execute("echo 2 >> output").interruptCommit(lossyClient, guarded)
+		if !hasLaterChange {
+			r.execute("cp input output")
+		}
+		w.change("echo 2 > input")
+		if r.rebase(client.RebaseOptions{}); hasLaterChange {
+			require.EqualValues(t, 2, r.failCommit(guarded, client.ErrConflict).CommittedGeneration)
+		} else {
+			result := r.commit(guarded)
+			require.Equal(t, []any{uint64(2), true}, []any{result.Generation, result.Changed})
+			require.Nil(t, r.unmountWithResult(client.UnmountOptions{}))
+		}
+	}
+}
+
 func TestResumedRunDoesNotTakeAnEarlierAnswerForItsOwn(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})

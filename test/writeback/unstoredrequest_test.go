@@ -59,6 +59,12 @@ func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 				newest := w.readLog()[0]
 				require.Equal(w.t, []string{guardedJob.RequestID, guardedJob.Message}, []string{newest.RequestID, newest.Message})
 			},
+			"merge mode and message alone": func(w *workspace, r *run) {
+				w.change("echo theirs >> input")
+				options := client.CommitOptions{Merge: client.MergeUnion, Message: "Append"}
+				r.execute("echo ours >> input").commitWithoutReply(droppingClient, options).commit(plain)
+				require.Equal(w.t, options.Message, w.readLog()[0].Message)
+			},
 			"repeat of an acknowledged commit": func(w *workspace, r *run) {
 				r.commit(guardedJob)
 				result := r.commitWithoutReply(droppingClient, guardedJob).execute("echo 1 > later").commit(plain)
@@ -69,6 +75,10 @@ func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 				r.commitWithoutReply(droppingClient, toFork).failCommit(plain, client.ErrInvalidArgument)
 				require.Equal(w.t, toFork.ToFork, r.commitWithoutReply(droppingClient, toFork).commit(toFork).Workspace)
 				require.Len(w.t, w.readLog(), 1)
+			},
+			"fork and a message alone": func(w *workspace, r *run) {
+				r.commitWithoutReply(droppingClient, client.CommitOptions{ToFork: w.name + "-fork"})
+				r.commitWithoutReply(droppingClient, client.CommitOptions{Message: "Save"}).failCommit(plain, client.ErrInvalidArgument)
 			},
 			"more preconditions than an attribute holds": func(w *workspace, r *run) {
 				r.commitWithoutReply(droppingClient, manyPreconditions).failCommit(plain, client.ErrInvalidArgument)

@@ -143,6 +143,38 @@ def test_refusal_is_final_only_once_it_is_acknowledged(client, workspace, fail_n
         mount.commit()
 
 
+def test_inherited_precondition_outlasts_a_lost_reply_to_the_acknowledgement(client, workspace, fail_next_reply):
+    mount = client.mount(workspace)
+    write_output(mount)
+    change_file(client, workspace, "input")
+    for method, paths in (("Commit", ["input"]), ("AcknowledgeCommit", [])):
+        fail_next_reply(method, snapws.OutcomeUnknownError("no reply"))
+        with pytest.raises(snapws.OutcomeUnknownError):
+            mount.commit(require_unchanged=paths)
+    with pytest.raises(snapws.ConflictError):
+        mount.commit()
+    assert mount.commit().changed
+
+
+@pytest.mark.parametrize(("merge", "message"), [("union", ""), (None, "Append"), (None, "")])
+def test_plain_commit_has_the_options_of_an_unstored_request(client, workspace, monkeypatch, merge, message):
+    def drop_request(_exchange):
+        raise snapws.OutcomeUnknownError("no reply")
+        yield
+
+    client.put(workspace, "output", b"base\n", base_generation=1)
+    mount = client.mount(workspace)
+    (mount.path / "output").write_text("base\nours\n")
+    if merge:
+        client.put(workspace, "output", b"base\ntheirs\n", base_generation=2)
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_request)
+        with pytest.raises(snapws.OutcomeUnknownError):
+            mount.commit(message, merge=merge)
+    assert mount.commit().changed
+    assert client.read_log(workspace)[0].message == message
+
+
 @pytest.mark.parametrize("commit", [{}, {"request_id": "resumed"}])
 def test_resumed_run_does_not_take_an_earlier_answer_for_its_own(client, workspace, fail_next_reply, commit):
     mount = client.mount(workspace)

@@ -114,7 +114,7 @@ func TestPendingCommitOfThePreviousReleaseKeepsItsOptions(t *testing.T) {
 	l = reopenCommitState(t, l.Writer)
 	_, err := l.finishPending(&pb.Result{Error: apierror.ToProto(apierror.New(apierror.RequestExpired, "expired"))})
 	require.NoError(t, err)
-	answer := l.AnswerCommit(t.Context(), &pb.CommitRequest{}, nil, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	answer := l.AnswerCommit(t.Context(), &pb.CommitRequest{}, nil, nil, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
 		require.Equal(t, []any{"job", "text", [][]byte{[]byte("input")}}, []any{request.GetRequestKey(), request.GetMessage(), request.GetRequireUnchanged()})
 		return &pb.CommitResponse{Generation: 1}, nil
 	})

@@ -41,7 +41,8 @@ type ExecuteFunc func(request *pb.CommitRequest) (*pb.CommitResponse, error)
 
 // AnswerCommit reports the result of an earlier commit that no caller has acknowledged, or else executes request under that commit's options.
 // The caller has resolved the pending commit. recoveryErr says why the mount cannot be captured, or is nil.
-func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitRequest, recoveryErr error, execute ExecuteFunc) Answer {
+// isUnchanged reports whether the mount is known to have no unsaved change.
+func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitRequest, recoveryErr error, isUnchanged func() bool, execute ExecuteFunc) Answer {
 	if answer, ok := l.reportOutcome(request, recoveryErr); ok {
 		return answer
 	}
@@ -57,6 +58,10 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 		}
 	} else if open != nil {
 		if err := l.checkOpenRequest(ctx, open, request); err != nil {
+			mayBeRepeat := earlier != nil && ownKey == "" && open.GetRequest().GetRequestKey() == ""
+			if mayBeRepeat && apierror.HasCode(err, apierror.Conflict) && isUnchanged() {
+				return l.closeRequest(request, &pb.CommitResponse{}) // The open request has nothing to save, so the earlier result answers it.
+			}
 			return Answer{nil, addEarlierOutcome(err, earlier), true}
 		}
 		merged := inheritOptions(request, open.GetRequest())
@@ -80,8 +85,12 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 }
 
 // Acknowledge forgets the open request and the unreported outcome, once a caller has the last Answer.
-func (l *CommitState) Acknowledge() error {
+// If that was an error, refusalID is its acknowledgement's ID, with which RevokeAcknowledgement restores them.
+func (l *CommitState) Acknowledge(refusalID string) error {
 	state := l.newState()
+	if state.AcknowledgedRefusal = nil; refusalID != "" {
+		state.AcknowledgedRefusal = &pb.AcknowledgedRefusal{AcknowledgementId: refusalID, OpenRequest: state.OpenRequest, Unreported: state.Unreported}
+	}
 	state.OpenRequest, state.Unreported = nil, nil
 	return l.storeClosed(state)
 }
@@ -210,10 +219,12 @@ func isAnotherRequest(request, first *pb.CommitRequest) bool {
 		len(paths) > 0 && !slices.EqualFunc(paths, first.GetPaths(), slices.Equal)
 }
 
-// hasConditionsOf reports whether request has the key, the fork target and the preconditions of merged, which inheritOptions made of it.
+// hasConditionsOf reports whether request has the key, the fork target, the preconditions, the merge mode and the message of merged,
+// which inheritOptions made of it.
 func hasConditionsOf(request, merged *pb.CommitRequest) bool {
 	own := inheritOptions(request, nil)
 	return own.GetRequestKey() == merged.GetRequestKey() && request.GetToFork() == merged.GetToFork() &&
+		own.GetMerge() == merged.GetMerge() && own.GetMessage() == merged.GetMessage() &&
 		own.GetRequireHead() == merged.GetRequireHead() && len(own.GetRequireUnchanged()) == len(merged.GetRequireUnchanged())
 }
 
@@ -251,7 +262,7 @@ func (l *CommitState) openRequest(request *pb.CommitRequest, hasInheritedKey boo
 	options := proto.CloneOf(request)
 	options.Directory, options.ReservationId, options.AcknowledgementId = nil, nil, ""
 	state := l.newState()
-	if state.GetSuperseding() == nil {
+	if state.AcknowledgedRefusal = nil; state.GetSuperseding() == nil {
 		options.ReplayedChanges = pb.ReplayedChanges_REPLAYED_CHANGES_REFUSE // It has no effect, and every run sets it.
 	}
 	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: uint64(l.GetShownGeneration()), HasInheritedKey: hasInheritedKey}

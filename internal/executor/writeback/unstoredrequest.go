@@ -12,7 +12,7 @@ import (
 )
 
 // AdoptRequest opens a request whose caller got outcome_unknown, unless the state has it already. No commit may be pending.
-// A record without conditions stands for a request whose conditions are unknown.
+// An empty record stands for a request whose conditions are unknown.
 func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
 	open, outcome, key := l.state.GetOpenRequest(), l.state.GetUnreported(), record.GetRequestKey()
 	if key != "" {
@@ -28,7 +28,7 @@ func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
 		return nil
 	case open == nil:
 		state.OpenRequest = &pb.OpenRequest{
-			Request: record, ShownGeneration: uint64(l.GetShownGeneration()), HasUnknownConditions: !requestrecord.HasConditions(record),
+			Request: record, ShownGeneration: uint64(l.GetShownGeneration()), HasUnknownConditions: !requestrecord.HasOptions(record),
 		}
 	case open.GetRequest().GetToFork() != "":
 		return nil // The next commit saves nothing to the workspace.
@@ -46,6 +46,18 @@ func (l *CommitState) AdoptAcknowledgement(acknowledgement string) error {
 		return nil
 	}
 	state.Unreported = nil
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// RevokeAcknowledgement restores what Acknowledge removed for refusalID, because its client has reported outcome_unknown in place of the refusal.
+// No commit may be pending.
+func (l *CommitState) RevokeAcknowledgement(refusalID string) error {
+	state := l.newState()
+	refusal := state.AcknowledgedRefusal
+	if refusal.GetAcknowledgementId() != refusalID || state.OpenRequest != nil || state.Unreported != nil {
+		return nil
+	}
+	state.OpenRequest, state.Unreported, state.AcknowledgedRefusal = refusal.GetOpenRequest(), refusal.GetUnreported(), nil
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 

@@ -22,6 +22,8 @@ const (
 	namePrefix = "user.snapws.commit."
 	// AcknowledgementName is that of the attribute with the workspace and the generation of a result that the caller has.
 	AcknowledgementName = "user.snapws.acknowledged"
+	// RevocationName is that of the attribute with the ID of an acknowledgement whose caller got outcome_unknown in place of the refusal.
+	RevocationName = "user.snapws.revoked"
 	// TTLRemovalName is that of the attribute with the ID of a mount whose owner could not remove its TTL.
 	TTLRemovalName = "user.snapws.kept"
 	// maxMessageBytes keeps a message from displacing the conditions: ext4 has 4 KiB for all attributes of a directory.
@@ -33,6 +35,11 @@ const (
 // HasConditions reports whether request has an option whose absence could make a commit save what request would not.
 func HasConditions(request *pb.CommitRequest) bool {
 	return request.GetRequestKey() != "" || request.GetToFork() != "" || request.GetRequireHead() || len(request.GetRequireUnchanged()) > 0
+}
+
+// HasOptions reports whether request has conditions, a merge mode or a message.
+func HasOptions(request *pb.CommitRequest) bool {
+	return HasConditions(request) || request.GetMerge() != pb.MergeMode_MERGE_MODE_NONE || request.GetMessage() != ""
 }
 
 // selectFields returns what a record may hold. A run can write one, so that excludes the author, a fork and all permissions but a merge.
@@ -47,11 +54,8 @@ func selectFields(request *pb.CommitRequest) *pb.CommitRequest {
 	return selected
 }
 
-// Write records request at its directory, if it has conditions.
+// Write records request at its directory, if it has options.
 func Write(request *pb.CommitRequest) error {
-	if !HasConditions(request) {
-		return nil
-	}
 	setAttribute := func(record *pb.CommitRequest) error {
 		value, err := protojson.Marshal(record)
 		if err != nil {
@@ -60,7 +64,14 @@ func Write(request *pb.CommitRequest) error {
 		// Repeats of one request share a name.
 		return unix.Setxattr(string(request.GetDirectory()), fmt.Sprintf("%s%.8x", namePrefix, sha256.Sum256(value)), value, 0)
 	}
-	if request.GetToFork() == "" && setAttribute(selectFields(request)) == nil {
+	record := selectFields(request)
+	if !HasConditions(request) {
+		if !HasOptions(record) {
+			return nil
+		}
+		return setAttribute(record)
+	}
+	if request.GetToFork() == "" && setAttribute(record) == nil {
 		return nil
 	}
 	return setAttribute(&pb.CommitRequest{})
@@ -112,12 +123,17 @@ func WriteAcknowledgement(directory string, response *pb.CommitResponse) error {
 	return unix.Setxattr(directory, AcknowledgementName, []byte(FormatAcknowledgement(response)), 0)
 }
 
+// WriteRevocation records at the directory of request that its caller does not have the refusal that it may have acknowledged.
+func WriteRevocation(request *pb.CommitRequest) error {
+	return unix.Setxattr(string(request.GetDirectory()), RevocationName, []byte(request.GetAcknowledgementId()), 0)
+}
+
 // WriteTTLRemoval records at directory that the mount with mountID must not expire.
 func WriteTTLRemoval(directory, mountID string) error {
 	return unix.Setxattr(directory, TTLRemovalName, []byte(mountID), 0)
 }
 
-// ReadValue returns the value of an open directory's attribute AcknowledgementName or TTLRemovalName, or "" if it has no valid one.
+// ReadValue returns the value of an open directory's attribute AcknowledgementName, RevocationName or TTLRemovalName, or "" if it has no valid one.
 func ReadValue(directory int, name string) string {
 	var buffer [512]byte
 	length, _ := unix.Fgetxattr(directory, name, buffer[:]) // It is -1 after an error.

@@ -26,7 +26,7 @@ from ._protocol import (
     UnimplementedCallError,
     encode_duration,
 )
-from ._request_record import write_acknowledgement, write_request_record
+from ._request_record import write_acknowledgement, write_request_record, write_revocation
 from .errors import (
     InvalidArgumentError,
     NotFoundError,
@@ -421,15 +421,28 @@ def _send_commit(call: Call) -> Operation[Message]:
     try:
         response: Message = yield call
     except SnapwsError as error:
-        if error._needs_acknowledgement and not (
-            yield Shielded(_acknowledge_commit(call.message), error, is_bounded=True)
-        ):
-            # A later commit could still execute under this request's options, so the refusal is not final.
-            raise OutcomeUnknownError(
-                f"the executor may still hold the request, which it had answered with: {error}"
-            ) from error
+        if error._needs_acknowledgement:
+            yield from _acknowledge_refusal(call.message, error)
         raise
     return response
+
+
+def _acknowledge_refusal(request: Message, refusal: SnapwsError) -> Operation[None]:
+    """Return only if refusal is final. Otherwise the caller does not get it, so the executor must keep the request."""
+    try:
+        if (yield Shielded(_acknowledge_commit(request), refusal, is_bounded=True)):
+            return
+        raise OutcomeUnknownError(
+            f"the executor may still hold the request, which it had answered with: {refusal}"
+        ) from refusal
+    except GeneratorExit:
+        raise
+    except BaseException as error:
+        try:
+            write_revocation(request)
+        except OSError as record_error:
+            error.add_note(f"the next commit may lack the conditions of an earlier one: {record_error}")
+        raise
 
 
 def _acknowledge_commit(request: Message) -> Operation[bool]:

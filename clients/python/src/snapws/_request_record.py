@@ -17,13 +17,15 @@ _MAX_MESSAGE_BYTES = 1024
 
 
 def write_request_record(request: Message) -> None:
-    """Record a CommitRequest that has conditions. An empty record stands for one whose conditions it cannot hold."""
-    if not any(request[field] for field in _CONDITION_FIELDS):
-        return
+    """Record a CommitRequest that has options. An empty record stands for one whose conditions it cannot hold."""
     record = {field: request[field] for field in _RECORDED_FIELDS if request.get(field)}
     if len(json.dumps(request["message"])) <= _MAX_MESSAGE_BYTES:
         record["message"] = request["message"]
     directory = base64.b64decode(request["directory"])
+    if not any(request[field] for field in _CONDITION_FIELDS):
+        if record.get("message") or request["merge"] != "MERGE_MODE_NONE":
+            _set_attribute(directory, record)
+        return
     if not request["toFork"]:
         with contextlib.suppress(OSError):
             _set_attribute(directory, record)
@@ -36,6 +38,11 @@ def write_acknowledgement(request: Message, workspace: str, generation: int) -> 
     value = f"{workspace} {generation}".encode()
     with contextlib.suppress(OSError):
         os.setxattr(base64.b64decode(request["directory"]), "user.snapws.acknowledged", value)
+
+
+def write_revocation(request: Message) -> None:
+    """Record that the caller does not have the refusal of request, which it may have acknowledged."""
+    os.setxattr(base64.b64decode(request["directory"]), "user.snapws.revoked", request["acknowledgementId"].encode())
 
 
 def write_ttl_removal(directory: Path, mount_id: str) -> None:
