@@ -8,4 +8,5 @@
 - **Rejected on paper:** A timeout on the send would leave the lazy mounts unable to commit. A larger socket buffer needs `CAP_NET_ADMIN`.
 - **Cost:** One goroutine switch for each report; not measured. If the executor dies while the server is paused, the unreported chunks of segments that are still incomplete are fetched again.
 - **Not covered:** A second `--lazy` mount that starts during the pause waits for the server while it holds a segment's locks, so it can delay a download of that workspace.
+  An executor cannot start during the pause, because it needs the server's list of segments.
 - **Test:** `TestPausedDeviceServerStallsNoCompleteMount` in `test/ondemand`.

@@ -97,6 +97,9 @@ func TestMountRestoresTheModeOfAnotherUsersMountPoint(t *testing.T) {
 	require.Equal(t, "1000\n", f.runScript(parent, "stat --format=%a shared"))
 	require.NoError(t, os.Chmod(f.Executors[1].Socket, 0o666))
 	require.NoError(t, os.Chmod(filepath.Dir(f.Executors[1].Socket), 0o711))
+	f.runScript(parent, "SNAPWS_SOCKET="+f.Executors[1].Socket+" setpriv --reuid 54323 --regid 54323 --clear-groups "+f.Binary+
+		" --json mount ws shared | grep permission_denied")
+	require.Equal(t, "1000\n", f.runScript(parent, "stat --format=%a shared"), "a refused mount must leave the directory inaccessible")
 	for _, arguments := range []string{"mount ws shared", "unmount shared"} {
 		f.runScript(parent, "SNAPWS_SOCKET="+f.Executors[1].Socket+" setpriv --reuid 54321 --regid 54321 --clear-groups "+f.Binary+" "+arguments)
 	}

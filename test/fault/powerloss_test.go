@@ -371,3 +371,19 @@ func TestNewMountCommitsASyncedFileAfterAPowerLoss(t *testing.T) {
 		}
 	})
 }
+
+// The fdatasync of an overwrite commits no transaction of the journal.
+func TestNewCopyKeepsAnOverwriteAfterFdatasync(t *testing.T) {
+	for _, fileSystem := range []string{"ext4", "xfs"} {
+		t.Run(fileSystem, func(t *testing.T) {
+			f := newDiskFixture(t, testcluster.Copy, fileSystem)
+			path := f.mountOnDisk("run")
+			f.runScript(path, "echo new | dd of=edited conv=notrunc,fdatasync status=none")
+			f.cutPower()
+			f.reboot()
+			_, err := f.commit(path)
+			require.NoError(t, err)
+			require.Equal(t, "new\n", f.runScript(f.mountHead(), "cat edited"))
+		})
+	}
+}

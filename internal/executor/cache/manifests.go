@@ -177,6 +177,16 @@ func (w *Workspace) pruneManifests() []byte {
 	return data
 }
 
+// reclaimManifests rewrites the log if it has manifests that are not live, and reports whether it did.
+func (w *Workspace) reclaimManifests() bool {
+	w.slot.loadMutex.Lock() // Rewrites of the log must not overlap.
+	defer w.slot.loadMutex.Unlock()
+	w.mutex.RLock()
+	hasDeadTrees := len(w.getLiveTrees()) < len(w.trees)
+	w.mutex.RUnlock()
+	return hasDeadTrees && w.manifestLog.rewrite(w.pruneManifests) == nil
+}
+
 // getLiveTrees returns the newest manifest of each member and those of pins. The caller holds the mutex.
 func (w *Workspace) getLiveTrees() map[TreeKey]manifest.Tree {
 	live := make(map[TreeKey]manifest.Tree)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -19,4 +21,20 @@ func TestManifestRecordsOfBothFormatsDecode(t *testing.T) {
 		require.Equal(t, manifestPage{key: TreeKey{Generation: 3}, changes: []manifest.Entry{entry}, digest: digest[:]},
 			decodeManifestPage(record[recordHeaderSize:]))
 	}
+}
+
+// The generations have too few changes for the maintenance to prune them.
+func TestReclaimFreesDeadManifests(t *testing.T) {
+	w, err := openCache(t, t.TempDir(), 100_000).Acquire(id.New[id.Workspace]())
+	require.NoError(t, err)
+	defer w.Release()
+	var v version
+	for err == nil {
+		require.Less(t, int(v.generation), 100, "the manifests must exceed the limit")
+		v = v.replaceFiles(0, 200, 8)
+		err = w.PutTree(TreeKey{Generation: v.generation}, v.tree)
+	}
+	require.True(t, apierror.HasCode(err, apierror.NoSpace), "%v", err)
+	require.True(t, w.Reclaim())
+	require.NoError(t, w.PutTree(TreeKey{Generation: v.generation}, v.tree))
 }

@@ -126,13 +126,14 @@ func (p *Pin) CompactExcess() {
 	w.compactedSize = sumSegmentSizes(w.segments)
 }
 
-// Reclaim frees the dead chunks of segments that no mount uses, for a mount that does not
+// Reclaim frees dead manifests, and the dead chunks of segments that no mount uses, for a mount that does not
 // fit otherwise. It drops live chunks that it has no room to copy. It reports whether it freed any.
 func (w *Workspace) Reclaim() bool {
 	w.removeIdleMembers()
+	hasFreedManifests := w.reclaimManifests()
 	return w.replaceSparse(dropChunks, func(segment *Segment, liveBytes int64) bool {
 		return segment.pinCount == 0 && liveBytes < segment.size
-	})
+	}) || hasFreedManifests
 }
 
 // replaceSparse replaces the segments that isSelected accepts, which it calls with all locks held.

@@ -53,7 +53,14 @@ func openDirectoryPath(path string, create bool) (int, error) {
 // Claim creates the directory as the caller, or checks that it is empty and that
 // the caller may cover it. It returns an open descriptor of the directory.
 func (t *Target) Claim(caller Credentials) (directory int, isCreated bool, err error) {
-	t.restoreStoredMode()
+	if reopened := t.restoreStoredMode(); reopened >= 0 {
+		defer func() {
+			if err != nil { // The directory may be that of a mount which is not recovered yet.
+				SetCoveredMode(reopened)
+			}
+			unix.Close(reopened)
+		}()
+	}
 	err = caller.run(func() error {
 		err := unix.Mkdirat(t.Parent, t.Name, 0o700)
 		if isCreated = err == nil; !isCreated && !errors.Is(err, unix.EEXIST) {
@@ -91,17 +98,19 @@ func SetCoveredMode(mountPoint int) {
 }
 
 // restoreStoredMode undoes SetCoveredMode for a mount whose record was lost. Only CAP_SYS_ADMIN can set the attribute, so it needs no caller's permission.
-func (t *Target) restoreStoredMode() {
-	handle, err := openAt(t.Parent, t.Name, unix.O_PATH|unix.O_DIRECTORY, 0)
+// It returns a descriptor of the directory if it changed its mode, and otherwise -1.
+func (t *Target) restoreStoredMode() int {
+	directory, err := openAt(t.Parent, t.Name, directoryFlags, 0)
 	if err != nil {
-		return
+		return -1
 	}
-	defer unix.Close(handle)
 	var text [8]byte
-	length, _ := unix.Getxattr(GetDescriptorPath(handle), coveredModeAttribute, text[:]) // It is -1 after an error.
-	if mode, err := strconv.ParseUint(string(text[:max(length, 0)]), 8, 32); err == nil {
-		restoreMode(handle, CoveredDirectory{Mode: uint32(mode)})
+	length, _ := unix.Fgetxattr(directory, coveredModeAttribute, text[:]) // It is -1 after an error.
+	if mode, err := strconv.ParseUint(string(text[:max(length, 0)]), 8, 32); err == nil && restoreMode(directory, CoveredDirectory{Mode: uint32(mode)}) {
+		return directory
 	}
+	unix.Close(directory)
+	return -1
 }
 
 // CoveredDirectory is a mount point before it got CoveredMode. An Inode of 0 matches any directory.
@@ -120,12 +129,13 @@ func (t *Target) RestoreMode(covered CoveredDirectory) {
 	restoreMode(handle, covered)
 }
 
-func restoreMode(handle int, covered CoveredDirectory) {
+func restoreMode(handle int, covered CoveredDirectory) (isRestored bool) {
 	var stat unix.Stat_t
 	isCovered := unix.Fstat(handle, &stat) == nil && stat.Mode&^unix.S_IFMT == CoveredMode && (covered.Inode == 0 || covered.Inode == stat.Ino)
-	if isCovered && unix.Chmod(GetDescriptorPath(handle), covered.Mode) == nil { // The next access reports a failure.
+	if isRestored = isCovered && unix.Chmod(GetDescriptorPath(handle), covered.Mode) == nil; isRestored { // The next access reports a failure.
 		_ = unix.Removexattr(GetDescriptorPath(handle), coveredModeAttribute) // One that stays has no effect without CoveredMode.
 	}
+	return isRestored
 }
 
 func checkCoverable(directory int, caller Credentials) error {

@@ -55,11 +55,14 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		return err
 	}
 	if replaced == nil {
-		// Renaming replaces only an empty directory. Changes were on disk in a checkpoint, so they must be under the target's name.
-		if err := m.rename(getScratchName(m.id), m.target.Name); err != nil || !spec.HasChanges() && snapshot.OrdersMetadata(m.root) {
+		if err := m.rename(getScratchName(m.id), m.target.Name); err != nil { // Renaming replaces only an empty directory.
 			return err
 		}
-		return m.flusher.SyncFileSystem() // Recovery deletes a scratch directory, and the run's fsync may not persist the rename.
+		// Recovery deletes a scratch directory, and the run's fsync or fdatasync may not persist the rename.
+		if snapshot.OrdersMetadata(m.root) {
+			return m.syncParent()
+		}
+		return m.flusher.SyncFileSystem()
 	}
 	return replaced.end(ctx, nil, spec.CheckReplaced, func() error {
 		err := m.publish(getScratchName(m.id))
