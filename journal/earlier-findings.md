@@ -60,7 +60,7 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 | A copy cannot commit after a power loss within 3 s of its mount. | E22 | [Fixed](bugs/new-copy-cannot-commit-after-a-power-loss.md): `TestNewMountCommitsASyncedFileAfterAPowerLoss`. |
 | A mount with a damaged base commits nothing. | E15, E17 | Outside: nothing can tell which of the run's files hold wrong bytes that it read, so the refusal is the only right answer. |
 | A lazy mount is lost when its executor restarts, and fails reads after 20 s. | E19, E20, E58 | Fixed: `TestReadsWaitThroughRestartsAndOutages`. A killed device server is outside: the kernel fails its reads, and the mount is refused because the run may have used partial input. |
-| `attempts` exceeds 2. | | For merges it is a stated limit, and the commits succeed: `TestQueuedCommitsSurviveTwoChangesOfLeader`. Reproduced for reruns, in 4 of 4 runs. **[Open.](bugs/leader-change-drops-a-reservation.md)** |
+| `attempts` exceeds 2. | | For merges it is a stated limit, and the commits succeed: `TestQueuedCommitsSurviveTwoChangesOfLeader`. Reproduced for reruns, in 4 of 4 runs. [Fixed.](bugs/leader-change-drops-a-reservation.md) |
 | A commit is `busy` on a file that a forking supervisor has closed. | | Not reproduced in 400 commits of a Python supervisor whose three other threads kept calling `subprocess.run`. A child of `os.fork` that keeps the descriptor gives `busy`, which is right: it can still write. |
 | A mount past a limit refuses `status`, `rebase` and `unmount`. | | Outside: input past a stated limit is refused, and the mount keeps its changes (L11). |
 | `O_DIRECT`, `O_TMPFILE` and long moves fail on overlay. | E26, E28 | Outside: they are limits of the kernel, and fail with an error. |

@@ -42,6 +42,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the successor sends the same request.
 - **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.
 
+### 33. [`put` overwrites a commit, and `watch` skips generations, after storage lost history](bugs/lost-generation-number-is-accepted.md)
+
+- **Trigger:** A caller has read generation N. `declare-lost` or a restore loses it, and a new commit gets that number. `put --base-generation N` and a new `watch --after N` take it for the one that was read, also with `--workspace-id`.
+- **Cause:** The request has only a workspace ID and a number, and a loss changes neither (P3, W3, W6).
+- **Suggested fix:** Return the fence index or the generation's digest with each read, and accept it in both commands. No fix was tried.
+- **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
+
 ### 7. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
@@ -61,7 +68,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 9. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
-- **Trigger:** After a power loss, the run appends to a torn file before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
+- **Trigger:** After a power loss, the run appends to a torn file, or runs `touch -m` on it, before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
 - **Cause:** Any write counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
 - **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the append.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
@@ -80,12 +87,19 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
 - **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
 
-### 13. [A purge cannot reach a workspace whose retention has ended](bugs/expired-workspace-cannot-be-purged.md)
+### 13. [A purge cannot reach a workspace long after its retention has ended](bugs/expired-workspace-cannot-be-purged.md)
 
-- **Trigger:** `delete WS`, wait for the retention, and `delete WS --purge`: `not_found`. Executors' caches can still have the content.
+- **Trigger:** `delete WS --purge` is `not_found` from 7 days, or one more retention, after the retention has ended. For a workspace that shared a pack or predates format version 2, it is at once. Executors' caches can still have the content.
 - **Cause:** Storage has erased the ID by which executors know the content.
-- **Suggested fix:** Keep an expired workspace's name and IDs for as long as a purge is recorded.
-- **Test:** `TestExpiredWorkspaceStaysInTheCacheAndCannotBePurged` in `test/knownbugs`, as an expected failure.
+- **Why no fix:** A permanent tombstone would grow the state with every fork that has a TTL. For the other workspaces, a tombstone cannot name the forks that have the content.
+- **Test:** `TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded` in `internal/storage/state`, as an expected failure.
+
+### 34. [A purge cannot reach a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md)
+
+- **Trigger:** `declare-lost` loses a workspace's creation. `delete WS --purge` is `not_found`, and executors' caches can still have the content.
+- **Cause:** Storage has no record of the ID by which executors know the content (Q4).
+- **Why no fix:** Erasing every unknown workspace at a fence could erase the last copy of a file. A purge by a name that executors have cached was not tried.
+- **Test:** `TestWorkspaceWhoseCreationWasLostCannotBePurged` in `test/purge`, as an expected failure.
 
 ### 14. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
@@ -105,7 +119,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** Both have one user, and the first opens the new path before it is hidden, or a second executor of the machine makes it. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
 - **Cause:** A helper inside the run covers each later path, and the run can be faster or stop it (Z3).
-- **Suggested fix:** Create all mounts and sockets below one directory that is hidden from the start.
+- **Why no fix:** Callers choose those paths, and no permission separates the processes of one user. Only a root file system from an allowlist ends the race, which was not tried.
 - **Test:** `TestRunReadsALaterCopyOfASecondExecutor` in `test/knownbugs`, as an expected failure.
 
 ### 17. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
@@ -126,7 +140,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** The executor is not root and the process is another user's, or a reader is in a bind mount that was detached.
 - **Cause:** Neither user is visible to the executor in `/proc` (M22).
-- **Suggested fix:** None is known without privilege. Compare the devices of all processes' descriptors for the second case.
+- **Why no fix:** None is known without privilege. For the second case, a scan of all processes worked, but took 135 to 189 ms of processor time for each unmount.
 - **Test:** `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs`, as an expected failure.
 
 ### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
@@ -157,20 +171,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 28. [A rerun executes a third time](bugs/leader-change-drops-a-reservation.md)
-
-- **Trigger:** The leader dies while a rerun holds a reservation and another run waits for it (X20).
-- **Cause:** Reservations are only in the leader's memory. The new leader grants the first request that arrives, which may be the waiter's.
-- **Suggested fix:** Let a new leader accept only renewals of granted reservations for its first 2 s.
-- **Test:** `TestNewLeaderGrantsAHeldReservation` in `test/knownbugs`, as an expected failure.
-
-### 29. [A dead executor's large commit blocks other large commits during an upgrade](bugs/dead-stage-blocks-commits-at-version-1.md)
-
-- **Trigger:** At format version 1, an executor dies while it publishes a large commit that the leader would refuse. The workspace's other large commits exit 76, by the code for 15 minutes.
-- **Cause:** `GuardVersion1Commit` answers `busy`, and only the dead sender appends the rejection (U1). It came with [the leader's refusals](bugs/release-bugs-during-an-upgrade.md).
-- **Suggested fix:** Let the leader append the rejection.
-- **Test:** None yet.
-
 ### 30. [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
 
 - **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
@@ -186,11 +186,13 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
   its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
 - An excluded copy of a deleted file, or a file derived from it, [counts as its move](bugs/replaced-and-restored-moves-were-lost.md) and is saved.
 - Excluded entries [count against the limit on entries](bugs/excluded-file-counted-against-the-limit.md) in a commit that deletes a file.
-- On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md).
-- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
+- A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) if recovery's scan failed, after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
+- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template. YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only as text.
 - A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
-- After `declare-lost`, no purge reaches [the cached content of a workspace whose creation was lost](bugs/purge-trusted-indexes-of-a-lost-log.md), and a new `watch --after N` [cannot tell that N was lost](bugs/watch-skips-reused-generations.md).
+- A cluster that an earlier release restored from a salvaged backup [has no record of the loss](bugs/restore-forgot-a-salvaged-loss.md), so its backups pass `backup verify`.
+- In a precondition, an existing name with only a class, alternatives or an escape, such as `[id]`, [is literal](bugs/file-named-like-a-wildcard-disabled-a-glob.md), and no glob.
+- A `KeyboardInterrupt` inside Python's blocking client [can skip its clean-up](bugs/python-cleanup-waited-for-a-silent-executor.md). The mount's TTL then ends it.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - Recovery stores a lost manifest [beyond the cache's size](bugs/manifest-exceeds-the-cache-size.md), so that its mount keeps its changes.
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.

@@ -11,5 +11,5 @@
 - **Rejected:** Erasing every cache at a fence. After a loss, a cache may have the last copy of a file.
 - **Failed attempt:** The first fix listed every recorded purge again. An independent tester (a model) showed that the override then erased such a last copy, without any new purge.
 - **Cost:** After an override or a restore, each purge drops the workspace from the caches, and an executor of release 9f07e9e stays in `remaining` until it is upgraded.
-  No purge reaches a workspace whose creation was lost.
+  No purge reaches [a workspace whose creation was lost](lost-workspace-cannot-be-purged.md).
 - **Test:** `TestPurgeAfterAnOverrideIgnoresTheErasedIndexOfTheLostLog` and `TestPurgeAfterAnOverrideErasesLostGenerations` in `test/purge`.

@@ -5,5 +5,5 @@
 - **Cause:** Its only position is a generation number, and an override uses those again.
 - **Fix:** A watch reads the fence index first, and each poll names it. A higher one ends the watch with `base_expired`.
 - **Failed attempt:** The first fix took the fence index from the guessed leader's status. An independent tester (a model) showed that an emptied node of a restored cluster gave 0, which ended the watch falsely. The read is now linearizable.
-- **Cost:** One more request at the start. An override ends every watch, also if it lost nothing. A new `watch --after N` cannot tell that its caller saw a lost generation N.
+- **Cost:** One more request at the start. An override ends every watch, also if it lost nothing. A new `watch --after N` [cannot tell that its caller saw a lost generation N](lost-generation-number-is-accepted.md).
 - **Test:** `TestWatchEndsAtAnOverride` and `TestWatchTakesNoFenceIndexFromAnEmptyNode` in `test/backup`.
