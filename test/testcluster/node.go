@@ -110,7 +110,13 @@ func (n *Node) Pause() {
 	require.NoError(n.t, n.Signal(syscall.SIGSTOP))
 	pid, err := pidfile.GetHolder(n.PIDFile)
 	require.NoError(n.t, err)
-	WaitUntil(n.t, n.Name+" stops", func() bool {
+	WaitUntilStopped(n.t, pid)
+}
+
+// WaitUntilStopped waits until a SIGSTOP has taken effect in every thread of the process pid.
+func WaitUntilStopped(t testing.TB, pid int) {
+	t.Helper()
+	WaitUntil(t, fmt.Sprintf("process %d stops", pid), func() bool {
 		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
 		return !slices.ContainsFunc(paths, func(path string) bool {
 			status, _ := os.ReadFile(path) // A thread that has ended does not run.
