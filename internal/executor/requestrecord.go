@@ -74,16 +74,12 @@ func (s *service) adoptRecords(m *mount) error {
 	return nil
 }
 
-// getAdoptionRank puts an empty record after those with conditions, one of which it may stand for, and before the others, which would hide it.
+// getAdoptionRank puts records with conditions first, because an empty record may stand for one of them.
 func getAdoptionRank(record *pb.CommitRequest) int {
-	switch {
-	case requestrecord.HasConditions(record):
+	if requestrecord.HasConditions(record) {
 		return 0
-	case !requestrecord.HasOptions(record):
-		return 1
-	default:
-		return 2
 	}
+	return 1
 }
 
 // consumeValue passes adopt the value of an attribute, if that exists, and then removes it.

@@ -80,6 +80,21 @@ func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 				r.commitWithoutReply(droppingClient, client.CommitOptions{ToFork: w.name + "-fork"})
 				r.commitWithoutReply(droppingClient, client.CommitOptions{Message: "Save"}).failCommit(plain, client.ErrInvalidArgument)
 			},
+			"fork after an adopted message": func(w *workspace, r *run) {
+				_, err := r.client.GetStatus(w.t.Context(), r.commitWithoutReply(droppingClient, client.CommitOptions{Message: "Save"}).Path)
+				require.NoError(w.t, err)
+				r.commitWithoutReply(droppingClient, client.CommitOptions{ToFork: w.name + "-fork"}).failCommit(plain, client.ErrInvalidArgument)
+				require.Len(w.t, w.readLog(), 1)
+			},
+			"key and preconditions after many messages": func(w *workspace, r *run) {
+				for index := range 40 {
+					r.commitWithoutReply(droppingClient, client.CommitOptions{Message: fmt.Sprintf("%01000d", index)})
+				}
+				r.commitWithoutReply(droppingClient, client.CommitOptions{Merge: client.MergeUnion, Message: strings.Repeat("m", 1000)})
+				options := client.CommitOptions{RequestID: "job", RequireUnchanged: manyPreconditions.RequireUnchanged[:130]}
+				r.commitWithoutReply(droppingClient, options).commit(plain)
+				require.Equal(w.t, options.RequestID, w.readLog()[0].RequestID)
+			},
 			"more preconditions than an attribute holds": func(w *workspace, r *run) {
 				r.commitWithoutReply(droppingClient, manyPreconditions).failCommit(plain, client.ErrInvalidArgument)
 				require.True(w.t, r.commitWithoutReply(droppingClient, manyPreconditions).commit(manyPreconditions).Changed)

@@ -156,12 +156,28 @@ def test_inherited_precondition_outlasts_a_lost_reply_to_the_acknowledgement(cli
     assert mount.commit().changed
 
 
+def drop_request(_exchange):
+    raise snapws.OutcomeUnknownError("no reply")
+    yield
+
+
+def test_records_of_messages_leave_space_for_conditions(client, workspace, monkeypatch):
+    mount = client.mount(workspace)
+    write_output(mount)
+    requests = [{"message": f"{index:01000}"} for index in range(40)]
+    requests.append({"message": "m" * 1000, "merge": "union"})
+    requests.append({"request_id": "job", "require_unchanged": [f"input-{index}" for index in range(130)]})
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_request)
+        for request in requests:
+            with pytest.raises(snapws.OutcomeUnknownError):
+                mount.commit(**request)
+    assert mount.commit().changed
+    assert client.read_log(workspace)[0].request_id == "job"
+
+
 @pytest.mark.parametrize(("merge", "message"), [("union", ""), (None, "Append"), (None, "")])
 def test_plain_commit_has_the_options_of_an_unstored_request(client, workspace, monkeypatch, merge, message):
-    def drop_request(_exchange):
-        raise snapws.OutcomeUnknownError("no reply")
-        yield
-
     client.put(workspace, "output", b"base\n", base_generation=1)
     mount = client.mount(workspace)
     (mount.path / "output").write_text("base\nours\n")

@@ -35,6 +35,9 @@ func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
 	default:
 		state.OpenRequest = proto.CloneOf(open)
 		state.OpenRequest.Request = inheritOptions(open.GetRequest(), record)
+		if !requestrecord.HasOptions(record) && !requestrecord.HasConditions(open.GetRequest()) {
+			state.OpenRequest.HasUnknownConditions = true // The empty record cannot stand for the open request.
+		}
 	}
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }

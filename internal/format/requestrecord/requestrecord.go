@@ -20,6 +20,8 @@ import (
 
 const (
 	namePrefix = "user.snapws.commit."
+	// A record without conditions replaces the last one of its kind, so that such records cannot fill the space for attributes.
+	mergeRecordName, messageRecordName = namePrefix + "merge", namePrefix + "message"
 	// AcknowledgementName is that of the attribute with the workspace and the generation of a result that the caller has.
 	AcknowledgementName = "user.snapws.acknowledged"
 	// RevocationName is that of the attribute with the ID of an acknowledgement whose caller got outcome_unknown in place of the refusal.
@@ -56,25 +58,53 @@ func selectFields(request *pb.CommitRequest) *pb.CommitRequest {
 
 // Write records request at its directory, if it has options.
 func Write(request *pb.CommitRequest) error {
-	setAttribute := func(record *pb.CommitRequest) error {
-		value, err := protojson.Marshal(record)
-		if err != nil {
-			return err
-		}
-		// Repeats of one request share a name.
-		return unix.Setxattr(string(request.GetDirectory()), fmt.Sprintf("%s%.8x", namePrefix, sha256.Sum256(value)), value, 0)
-	}
-	record := selectFields(request)
+	directory, record := string(request.GetDirectory()), selectFields(request)
 	if !HasConditions(request) {
 		if !HasOptions(record) {
 			return nil
 		}
-		return setAttribute(record)
+		return writeRecord(directory, record)
 	}
-	if request.GetToFork() == "" && setAttribute(record) == nil {
+	if request.GetToFork() == "" && writeConditions(directory, record) == nil {
 		return nil
 	}
-	return setAttribute(&pb.CommitRequest{})
+	return writeConditions(directory, &pb.CommitRequest{})
+}
+
+// writeConditions is writeRecord, and removes the records without conditions if record does not fit beside them.
+func writeConditions(directory string, record *pb.CommitRequest) error {
+	err := writeRecord(directory, record)
+	for _, name := range []string{messageRecordName, mergeRecordName} {
+		if errors.Is(err, unix.ENOSPC) && unix.Removexattr(directory, name) == nil {
+			err = writeRecord(directory, record)
+		}
+	}
+	return err
+}
+
+func writeRecord(directory string, record *pb.CommitRequest) error {
+	name, err := getRecordName(record)
+	if err != nil {
+		return err
+	}
+	value, err := protojson.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return unix.Setxattr(directory, name, value, 0)
+}
+
+// getRecordName returns the name of the attribute for record. Repeats of one request share a name.
+func getRecordName(record *pb.CommitRequest) (string, error) {
+	switch {
+	case HasConditions(record) || !HasOptions(record):
+		value, err := protojson.Marshal(record)
+		return fmt.Sprintf("%s%.8x", namePrefix, sha256.Sum256(value)), err
+	case record.GetMerge() != pb.MergeMode_MERGE_MODE_NONE:
+		return mergeRecordName, nil
+	default:
+		return messageRecordName, nil
+	}
 }
 
 // HasAttributes reports whether directory may have an attribute of this package. It opens nothing, and needs no permission on directory.

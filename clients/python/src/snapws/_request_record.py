@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import errno
 import hashlib
 import json
 import os
@@ -10,6 +11,8 @@ from pathlib import Path
 from ._protocol import Message
 
 _NAME_PREFIX = "user.snapws.commit."
+_MERGE_RECORD_NAME, _MESSAGE_RECORD_NAME = _NAME_PREFIX + "merge", _NAME_PREFIX + "message"
+"""A record without conditions replaces the last one of its kind, so that such records cannot fill the space."""
 _CONDITION_FIELDS = ("requestKey", "toFork", "requireHead", "requireUnchanged")
 _RECORDED_FIELDS = ("directory", "requestKey", "paths", "merge", "requireHead", "requireUnchanged")
 _MAX_MESSAGE_BYTES = 1024
@@ -23,14 +26,16 @@ def write_request_record(request: Message) -> None:
         record["message"] = request["message"]
     directory = base64.b64decode(request["directory"])
     if not any(request[field] for field in _CONDITION_FIELDS):
-        if record.get("message") or request["merge"] != "MERGE_MODE_NONE":
-            _set_attribute(directory, record)
+        if request["merge"] != "MERGE_MODE_NONE":
+            os.setxattr(directory, _MERGE_RECORD_NAME, json.dumps(record).encode())
+        elif record.get("message"):
+            os.setxattr(directory, _MESSAGE_RECORD_NAME, json.dumps(record).encode())
         return
     if not request["toFork"]:
         with contextlib.suppress(OSError):
-            _set_attribute(directory, record)
+            _write_conditions(directory, record)
             return
-    _set_attribute(directory, {})
+    _write_conditions(directory, {})
 
 
 def write_acknowledgement(request: Message, workspace: str, generation: int) -> None:
@@ -51,6 +56,16 @@ def write_ttl_removal(directory: Path, mount_id: str) -> None:
         os.setxattr(directory, "user.snapws.kept", mount_id.encode())
 
 
-def _set_attribute(directory: bytes, record: Message) -> None:
+def _write_conditions(directory: bytes, record: Message) -> None:
+    """Write record, and remove the records without conditions if it does not fit beside them."""
     value = json.dumps(record).encode()
-    os.setxattr(directory, _NAME_PREFIX + hashlib.sha256(value).hexdigest()[:16], value)  # Repeats share a name.
+    name = _NAME_PREFIX + hashlib.sha256(value).hexdigest()[:16]  # Repeats share a name.
+    for removable_name in (_MESSAGE_RECORD_NAME, _MERGE_RECORD_NAME, None):
+        try:
+            os.setxattr(directory, name, value)
+            return
+        except OSError as error:
+            if error.errno != errno.ENOSPC or removable_name is None:
+                raise
+        with contextlib.suppress(OSError):
+            os.removexattr(directory, removable_name)
