@@ -78,7 +78,8 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 		recoveryErr = m.checkInPlace() // A repeat gets its result although nothing can be captured.
 	}
 	isUnchanged := func() bool {
-		return recoveryErr == nil && m.isUnchanged(ctx, s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}))
+		options := snapshot.CaptureOptions{AllowOpenFiles: request.GetAllowOpenFiles()}
+		return recoveryErr == nil && m.isUnchanged(ctx, s.newCaptureFunc(m, options, request.GetPaths()...))
 	}
 	answer := m.commitState.AnswerCommit(ctx, request, recoveryErr, isUnchanged, func(request *pb.CommitRequest) (*pb.CommitResponse, error) {
 		if recoveryErr != nil {

@@ -306,8 +306,11 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := m.commitState.WithdrawPending(callerContext); err != nil { // It can wait for a whole outage.
 		return nil, err
 	}
-	if m.checkReported() != nil {
-		_ = s.recoverRequests(callerContext, m) // A client may have recorded its acknowledgement. After a failure the commit stays unreported.
+	if m.checkReported() != nil || m.commitState.HasRevocableOutcome() {
+		// A client may have recorded or revoked its acknowledgement. After a failure the stored state holds.
+		if _ = s.recoverRequests(callerContext, m); m.isRemoved {
+			return &pb.UnmountResponse{}, nil
+		}
 	}
 	if err := m.checkReported(); err != nil && request.GetUnlessUnreported() {
 		return nil, err

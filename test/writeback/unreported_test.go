@@ -350,15 +350,43 @@ func TestRefusalIsFinalOnlyOnceItIsAcknowledged(t *testing.T) {
 	r.commitWithoutReply(unacknowledgingClient, guardedJob).failCommit(guardedJob, client.ErrConflict)
 }
 
+func newClientWithoutAcknowledgementReplies(t *testing.T, cluster *testcluster.Cluster) *client.Client {
+	return newProxiedClient(t, cluster, func(response *http.Response) error {
+		if strings.HasSuffix(response.Request.URL.Path, "/AcknowledgeCommit") {
+			return http.ErrAbortHandler
+		}
+		return nil
+	})
+}
+
+func TestUnmountReportsACommitAfterARevokedAcknowledgement(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo 1 > input")
+		r := w.mount(0, "cp input output").commitWithoutReply(newClientWithoutReplies(t, cluster), plain)
+		w.change("echo 2 > input")
+		r.execute("echo 3 > input").commitWithoutReply(newClientWithoutAcknowledgementReplies(t, cluster), plain)
+		expected := client.UnreportedCommit{Applied: true, Workspace: w.name, Generation: 2}
+		require.Equal(t, &expected, r.unmountWithResult(client.UnmountOptions{Discard: true}))
+	})
+}
+
+func TestAppliedCommitOfPathsIsReportedAfterAnInterruptedRepeatAndARebase(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		lossyClient, w := newClientWithoutReplies(t, cluster), newWorkspace(t, cluster, "echo 1 > input")
+		options := client.CommitOptions{RequireUnchanged: []string{"input"}, Paths: []string{"output"}}
+		r := w.mount(0, "cp input output; echo 1 > unselected").commitWithoutReply(lossyClient, options)
+		r.execute("echo 2 >> output").interruptCommit(lossyClient, options).execute("cp input output")
+		w.change("echo 2 > input")
+		r.rebase(client.RebaseOptions{})
+		result := r.commit(options)
+		require.Equal(t, []any{uint64(2), true}, []any{result.Generation, result.Changed})
+		require.EqualValues(t, 4, r.commit(plain).Generation, "the unselected change is still unsaved")
+	})
+}
+
 func TestRefusalIsRepeatedAfterTheReplyToItsAcknowledgementIsLost(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		lossyClient := newClientWithoutReplies(t, cluster)
-		unacknowledgedClient := newProxiedClient(t, cluster, func(response *http.Response) error {
-			if strings.HasSuffix(response.Request.URL.Path, "/AcknowledgeCommit") {
-				return http.ErrAbortHandler
-			}
-			return nil
-		})
+		lossyClient, unacknowledgedClient := newClientWithoutReplies(t, cluster), newClientWithoutAcknowledgementReplies(t, cluster)
 		w := newWorkspace(t, cluster, "echo 1 > input")
 		inheriting, rebased, applied := w.mount(0, "cp input output"), w.mount(0, "cp input second"), w.mount(0, "echo 1 > third")
 		applied.commitWithoutReply(lossyClient, plain).execute("echo 3 > input")

@@ -64,6 +64,11 @@ func (l *CommitState) RevokeAcknowledgement(refusalID string) error {
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 
+// HasRevocableOutcome reports whether RevokeAcknowledgement can restore the result of an applied commit.
+func (l *CommitState) HasRevocableOutcome() bool {
+	return l.state.GetAcknowledgedRefusal().GetUnreported() != nil
+}
+
 // isOutcomeOf reports whether outcome is that of record, or of a request with at least its conditions.
 func isOutcomeOf(outcome *pb.CommitOutcome, record *pb.CommitRequest) bool {
 	if key := record.GetRequestKey(); key != "" {
