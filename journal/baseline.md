@@ -1,9 +1,9 @@
 # Baseline
 
-The tag `baseline` is commit 61ba0086db2722d82a59297678a615effbb034ca. Later versions are measured against it.
+`baseline` names commit 61ba0086db2722d82a59297678a615effbb034ca. Later versions are measured against it.
 
 The first version that ran the main job end to end, and the measurements of other tools that the design started from.
-Later versions are timed against the tag `baseline`, alternately and in one run.
+Later versions are timed against `baseline`, alternately and in one run.
 
 ## First figures of `snapws bench`
 
