@@ -39,6 +39,10 @@ func newDiskFixture(t *testing.T, variant, fileSystem string) *diskFixture {
 	if types, _ := os.ReadFile("/proc/filesystems"); !bytes.Contains(types, []byte(fileSystem)) {
 		t.Skip("the kernel has not loaded " + fileSystem)
 	}
+	// mkfs.btrfs fails if another test detaches or shuts down a loop device that it inspects, so it runs before t.Parallel.
+	formattedImage := filepath.Join(t.TempDir(), "disk.img")
+	testcluster.RunTool(t, "truncate", "--size=1G", formattedImage)
+	testcluster.RunTool(t, "mkfs."+fileSystem, "-q", formattedImage)
 	t.Parallel()
 	config := testcluster.Config{StorageCount: 1, Backend: variant}
 	if variant == unlimitedOverlay {
@@ -46,10 +50,7 @@ func newDiskFixture(t *testing.T, variant, fileSystem string) *diskFixture {
 	}
 	f := &diskFixture{Cluster: testcluster.Init(t, config), t: t}
 	f.executor = f.Executors[0]
-	f.disk = attachFormattedDisk(t, f.executor, "loop", func(image string) {
-		testcluster.RunTool(t, "truncate", "--size=1G", image)
-		testcluster.RunTool(t, "mkfs."+fileSystem, "-q", image)
-	})
+	f.disk = attachFormattedDisk(t, f.executor, "loop", func(image string) { require.NoError(t, os.Rename(formattedImage, image)) })
 	f.StartAll()
 	source := f.NewDirectory()
 	f.runScript(source, "mkdir kept; echo old | tee kept/file edited deleted")
