@@ -5,10 +5,12 @@ the next commit exited 0 without `old/report`. With regenerable targets, the fir
 
 **Cause.** `isInPlace` took any copied-up file with one link for the saved file of its path, so `report` was no source.
 
-**Fix.** Such a file must also have that path's time in the base, and not the ID of another saved file.
+**Fix.** Such a file must not have the ID or the base time of another saved file.
+
+**Failed attempt.** Requiring the path's own time made `cp -p r build/o; touch r` a move, and so a conflict. A touched file in the source's place therefore still hides a move onto an output (`TestAmbiguousMoveIsLost`).
 
 **Not covered.** If a source and an output had one time in the base, and the run writes both in place, moves the source among the outputs and the output to the source's path, that still looks like a rotated output.
 
-**Cost.** A commit examines the excluded directories also after the run has edited a file of the base and set its access time. Not measured.
+**Cost.** None known.
 
 **Test.** `TestMovedFileIsSavedBesideOtherEditedFiles` in `test/writeback`.

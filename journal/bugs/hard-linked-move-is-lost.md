@@ -7,8 +7,8 @@
 **Fix.** Every path of a copied-up inode is a possible target. `removeHardLinks` then drops those of an inode that is still at its saved path, and the covered ones of an inode that is saved elsewhere.
 
 **Regression and gap.** An independent tester (a model) found both. A rebuilt output with a hard link counted as the move of a deleted file of its name, whatever their times: that file's time must now match.
-And an output to which the moved file was linked counted as the inode's saved path: it no longer does if it has another time, or if the source's path was created again.
+And an output to which the moved file was linked counted as the inode's saved path: that stays open, as `TestAmbiguousMoveIsLost` shows. An attempt by times made a linked output the move of any replaced source.
 
 **Cost.** A commit that finds such a target walks the scanned upper directory once more, in memory. Not measured.
 
-**Tests.** The `linked` cases of `TestMovedFileStaysSaved` in `test/writeback`. `TestConcurrentBuildsThatMoveFilesDoNotConflict` and `TestRewrittenOutputIsNoMove` have the links that must not count as moves. `TestMovedFileIsSavedBesideOtherEditedFiles` has the links to outputs.
+**Tests.** The `linked` cases of `TestMovedFileStaysSaved` in `test/writeback`. `TestConcurrentBuildsThatMoveFilesDoNotConflict` and `TestRewrittenOutputIsNoMove` have the links that must not count as moves.

@@ -12,14 +12,17 @@
 
 The old search could also save a derived file in place of the moved one, as after `sed -i 5d r; mv r old/r; (cat old/r; echo secret) > old/a`. The name now decides that.
 
-**Failed attempt.** The name first also outranked an uncovered file of equal content, which saved `build/a` after `sed -i s/1/9/ a; cp a build/a; mv a z`. `TestExcludeRules` showed that.
+**Regressions.** An independent tester (a model) found that the first version guessed too much. An excluded file with the stem outranked an uncovered one, which saved a `.env` beside its renamed template: an uncovered file always wins again.
+A backup displaced the moved file: its name is no evidence now. Every namesake of a deleted `LICENSE` was saved: only the best of a name is. A large equal copy counted as edited: hashes now decide.
+An unchanged hard link to a file that Git rewrote was saved: it is omitted, since its bytes stay at the old path.
 
 **A changed test.** `TestChangeDecisions` expected `cp a out; rm a` to save only the deletion. That leaves the same inodes, bytes and times as the first row's `sed`, so both are now saved.
 
 **Rejected.** Telling a move from a copy by birth and change times. Consecutive commands often share one tick of the file clock, so the result would vary from run to run.
 
 **Not covered.** `ln r s; sed -i 1d r; mv r old/r` looks like `mv r s; sed 1d s > old/r`, whose output must stay excluded, so the inode at `s` counts as the move.
-That and the other [cases that cannot be told](moves-under-path-rules-are-missed.md) remain. A restored output or file of a Git directory is no source, because its tool rewrites it with equal content.
+Likewise an edited copy under no rule counts as the move. `TestAmbiguousMoveIsLost` shows both, as expected failures.
+Those and the other [cases that cannot be told](moves-under-path-rules-are-missed.md) remain. A restored output or file of a Git directory is no source, because its tool rewrites it with equal content.
 
 **Cost.** An excluded copy of a file that the run deleted is saved, and so is each equally likely file that was derived from it. A capture makes one `statx` call for each file that it reads.
 Each commit walks the scanned files in memory. One that finds a restored file examines the excluded directories, and makes one more synced write. Not measured.

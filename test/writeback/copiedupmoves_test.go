@@ -23,11 +23,8 @@ func TestMovedFileIsSavedBesideOtherEditedFiles(t *testing.T) {
 		"edited beside a committed edit": {equalTimesScript, "echo y >> q", "echo x > r; " + archive, "old/r"},
 		"both edits committed":           {equalTimesScript, "echo y | tee -a q r", archive, "old/r"},
 		"replaced by an edited file":     {distinctTimesScript, "", "echo x >> r; mv r build/o; echo y >> q; mv q r", "build/o"},
-		"replaced by a touched file":     {distinctTimesScript, "", "echo x >> r; mv r build/o; echo y >> q; touch q; mv q r", "build/o"},
 		"replaced by an output":          {distinctTimesScript, "", "echo x >> r; echo 2 | tee build/o build/p; mv r build/previous; mv build/o r", "build/previous"},
 		"exchanged with an output":       {distinctTimesScript, "", "echo x >> r; echo 2 > build/o; mv r t; mv build/o r; mv t build/o", "build/o"},
-		"touched and linked to outputs":  {distinctTimesScript, "", "echo x > r; touch r; ln -f r build/o; mv r old/b", "old/b"},
-		"linked to outputs and rotated":  {equalTimesScript, "", "echo x >> r; ln -f r build/o; mv r old/b; echo new > r", "old/b"},
 	} {
 		tests[name] = func(t *testing.T, cluster *testcluster.Cluster) {
 			w := newWorkspace(t, cluster, c.base).setRules(moveRules)
@@ -45,6 +42,7 @@ func TestRewrittenOutputIsNoMove(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		for _, script := range []string{
 			"ln build/o build/a; rm o", "ln build/o old/a; rm o", "ln build/o old/a; sed -i 1d r", "touch build/o; ln build/o old/a", "echo x >> r; touch r build/o",
+			"cp -p r build/o; touch r", "cp -p r build/o; sed -i s/nomatch/x/ r", "sed -i s/9/x/ r; cp -p q build/o; ln build/o old/a; ln build/o build/a",
 		} {
 			w := newWorkspace(t, cluster, distinctTimesScript).setRules(moveRules)
 			r := w.mount(0, "mkdir old; echo own > build/o; "+script)

@@ -43,7 +43,8 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 		"one of two keeps its name":       {"sed -i 5,9d q; sed -i 5d r; mv r old/r; mv q old/z", "old/r old/z"},
 		"similar file renamed":            {"sed -i 5d r q; mv q s; mv r old/z", "old/z"},
 		"excluded copy":                   {"sed 5d r > old/a; sed -i 5,9d r; mv r old/b", "old/a old/b"},
-		"uncovered copy":                  {"sed 5d r > s; sed -i 5,9d r; mv r old/r", "old/r"},
+		"backup of the last edit":         {"sed -i '$a draft' r; sed -i.bak s/draft/final/ r; mv r old/z", "old/z r.bak"},
+		"derived file with the stem":      {"sed -i '$a draft' r; sed 1,5d r > old/r.html; cp r old/r.txt; echo x >> r; mv r build", "build/r old/r.html old/r.txt"},
 		"equal copy with the name":        {"cp r old/r; sed -i 5d r; mv r old/z", "old/r old/z"},
 		"edited copy with the name":       {"sed 5,9d r > old/r; sed -i 5d r; mv r old/z", "old/r old/z"},
 		"replaced and linked":             {"sed -i 5d r; ln r old/a; mv r old/b", "old/a old/b"},
@@ -63,6 +64,9 @@ func TestOnlyMovedFilesAreSavedAtCoveredPaths(t *testing.T) {
 		"derived from a replaced file":   {"sed -i 5d r; mv r r.new; sed s/50/secret/ r.new > old/r; cp r.new build/r", ""},
 		"derived from a moved file":      {"sed -i 5d r; mv r old/r; (cat old/r; echo secret) > old/a", "old/r"},
 		"derived from an appended file":  {"echo x >> r; mv r old/z; (cat old/z; echo secret) > old/a", "old/z"},
+		"derived before a rename":        {"(cat r; echo secret) > old/r; cp r r.bak; sed -i 1d r; mv r s", ""},
+		"link to a restored file":        {"ln r old/r; ln r build/r; sed -i s/nomatch/y/ r", ""},
+		"namesakes of a deleted file":    {"for d in a b c; do mkdir old/$d; cp r old/$d; done; rm r", "old/a/r"},
 		"copy of a copied file":          {"cp r s; cp r old/r; rm r", ""},
 		"output rebuilt alike":           {"mv build/output build/previous; echo 1 | tee build/output > n", ""},
 	} {
@@ -104,5 +108,14 @@ func TestManyReplacedFilesOfOneNameAreSaved(t *testing.T) {
 		r := w.mount(0, "sed -i 1d */result part.*; for i in $(seq 70); do mkdir -p old/$i; mv $i/result old/$i; rmdir $i; done; mv part.* old")
 		r.commit(plain)
 		require.Equal(t, r.readFiles(), w.readHead())
+	})
+}
+
+func TestExcludedCopyOfALargeCopiedFileIsNotSaved(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "seq 99999 > r; touch -d 2020-01-01 r").setRules(moveRules)
+		r := w.mount(0, "mkdir old; cp r s; cp r old/r; rm r")
+		r.commit(plain)
+		requireCoveredPaths(w, r, "")
 	})
 }

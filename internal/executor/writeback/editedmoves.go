@@ -26,10 +26,9 @@ const (
 	// rankMoved is that of a file which was moved for certain, from an unknown source.
 	rankMoved matchRank = iota
 	rankUncoveredWithStem
-	rankExcludedWithStem
 	rankUncovered
-	// A similar output is more likely built from an uncovered file than moved.
-	rankRegenerableWithStem
+	// A covered file is more likely derived from an uncovered one than moved.
+	rankCoveredWithStem
 	rankCovered
 )
 
@@ -73,38 +72,30 @@ func (s *moveSearch) matchSimilarFiles(ctx context.Context) error {
 
 // assignSimilarFiles gives each source its best file that no other source has. The covered files of that rank, or with more of its content,
 // count as targets too, because nothing tells a moved file from an edited copy or a hard link of it.
+// Of several with one name, as in packages, only the best does.
 func (s *moveSearch) assignSimilarFiles(files []similarFile) {
 	// The equal file that was found may be a copy that precedes the edit. A similar output is more likely built from it.
 	files = slices.DeleteFunc(files, func(file similarFile) bool {
 		return s.isFound[file.source.Path] && (file.isEqual || !s.isCoveredByExclude(file.target))
 	})
-	// The name of a mere copy of an uncovered file is no evidence.
-	isUncoveredContent := map[contentKey]bool{}
-	for _, file := range files {
-		if file.rank == rankUncovered {
-			isUncoveredContent[getContentKey(file.target.after)] = true
-		}
-	}
-	for index, file := range files {
-		if file.rank == rankExcludedWithStem && isUncoveredContent[getContentKey(file.target.after)] {
-			files[index].rank = rankCovered
-		}
-	}
 	slices.SortStableFunc(files, func(a, b similarFile) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.sharedBytes, a.sharedBytes))
 	})
 	bestBySource, isTaken := map[string]similarFile{}, map[string]bool{}
+	hasTargetNamed := map[[2]string]bool{}
 	// An equal file may be such a copy too, so it never takes the place of an edited one.
 	for _, isEqual := range []bool{false, true} {
 		for _, file := range files {
 			source, target := file.source, file.target.after.Path
+			name := [2]string{source.Path, path.Base(target)}
 			switch best, hasBest := bestBySource[source.Path]; {
 			case file.isEqual != isEqual || isTaken[target]:
 			case !hasBest:
-				bestBySource[source.Path], isTaken[target] = file, true
+				bestBySource[source.Path], isTaken[target], hasTargetNamed[name] = file, true, true
 				s.addMove(source, target)
-			case !s.isCovered(file.target):
+			case !s.isCovered(file.target) || hasTargetNamed[name]:
 			case file.rank <= best.rank, !isEqual && best.rank != rankMoved && s.isCovered(best.target) && file.sharedBytes > best.sharedBytes:
+				hasTargetNamed[name] = true
 				s.addMove(source, target)
 			}
 		}
@@ -184,13 +175,13 @@ func (s *moveSearch) findSimilarFiles(ctx context.Context, source manifest.Entry
 				continue
 			}
 		}
-		isEqual := len(sample) < chunk.MaxSize && bytes.Equal(sample, original)
-		files = append(files, similarFile{candidateMove{source, c}, s.getMatchRank(c, hasStem), sharedBytes, isEqual})
+		isEqual := slices.Equal(source.Chunks, c.after.Chunks)
+		files = append(files, similarFile{candidateMove{source, c}, s.getMatchRank(source.Path, c, hasStem), sharedBytes, isEqual})
 	}
 	return files, nil
 }
 
-func (s *moveSearch) getMatchRank(target change, hasStem bool) matchRank {
+func (s *moveSearch) getMatchRank(source string, target change, hasStem bool) matchRank {
 	switch isCovered := s.isCovered(target); {
 	case s.isGuessed[target.after.Path]:
 		return rankMoved
@@ -198,10 +189,8 @@ func (s *moveSearch) getMatchRank(target change, hasStem bool) matchRank {
 		return rankUncoveredWithStem
 	case !isCovered:
 		return rankUncovered
-	case hasStem && s.isCoveredByExclude(target):
-		return rankExcludedWithStem
-	case hasStem:
-		return rankRegenerableWithStem
+	case hasStem && !isBackupName(target.after.Path, source):
+		return rankCoveredWithStem
 	default:
 		return rankCovered
 	}

@@ -3,6 +3,7 @@ package writeback
 import (
 	"cmp"
 	"context"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -47,12 +48,12 @@ func (l *CommitState) newMoveSearch(capture *snapshot.Capture, changes changeLis
 }
 
 func (s *moveSearch) matchAll(ctx context.Context) error {
-	sources, sourcesByID := s.listSources(), map[snapshot.DirectoryID]manifest.Entry{}
+	sources, sourcesByID, isSourceTime := s.listSources(), map[snapshot.DirectoryID]manifest.Entry{}, map[int64]bool{}
 	for _, source := range sources {
-		sourcesByID[s.getSavedDirectoryID(source.Path)] = source
+		sourcesByID[s.getSavedDirectoryID(source.Path)], isSourceTime[s.base.Tree().Get(source.Path).ModifiedNanos] = source, true
 	}
 	for _, source := range sources {
-		if !s.isInPlace(s.capture, source, sourcesByID) {
+		if !s.isInPlace(s.capture, source, sourcesByID, isSourceTime) {
 			s.displaced = append(s.displaced, source)
 		}
 	}
@@ -63,6 +64,11 @@ func (s *moveSearch) matchAll(ctx context.Context) error {
 	s.unmatchedByInode = s.listUnfound()
 	s.matchEqualContent()
 	s.matchCopiedUp(copiedUp)
+	// The unchanged inode of a restored file is more likely a hard link from before the rewrite, and its bytes stay saved.
+	maps.DeleteFunc(s.moves, func(target, source string) bool {
+		saved := s.savedTree.Get(source)
+		return saved.HasSameContent(s.capture.Tree.Get(source)) && saved.HasSameContent(s.capture.Tree.Get(target))
+	})
 	return s.matchSimilarFiles(ctx)
 }
 
@@ -90,15 +96,17 @@ func (l *CommitState) listRestoredFiles(capture *snapshot.Capture) (files []mani
 			return
 		}
 		saved := l.savedTree.Get(path)
-		if saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path) && !l.isInPlace(capture, saved, nil) {
+		if saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path) && !l.isInPlace(capture, saved, nil, nil) {
 			files = append(files, saved)
 		}
 	})
 	return files
 }
 
-// isInPlace reports whether the path of source still has that file. A copied-up file there must not have the ID of one of sourcesByID.
-func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry, sourcesByID map[snapshot.DirectoryID]manifest.Entry) bool {
+// isInPlace reports whether the path of source still has that file. A copied-up file there must not have the ID or the base time of another source.
+func (l *CommitState) isInPlace(
+	capture *snapshot.Capture, source manifest.Entry, sourcesByID map[snapshot.DirectoryID]manifest.Entry, isSourceTime map[int64]bool,
+) bool {
 	kind := capture.Tree.Get(source.Path).Kind
 	if source.Kind == manifest.Symlink {
 		return kind == manifest.Symlink
@@ -108,7 +116,8 @@ func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry
 	}
 	origin := capture.FindFileOrigin(source.Path)
 	_, isKnown := sourcesByID[origin.ID]
-	isOwnCopy := origin.IsCopiedUp && !origin.HasHardLinks && !isKnown && l.isOwnTime(source.Path, origin.BaseModifiedNanos)
+	hasOtherTime := isSourceTime[origin.BaseModifiedNanos] && !l.isOwnTime(source.Path, origin.BaseModifiedNanos)
+	isOwnCopy := origin.IsCopiedUp && !origin.HasHardLinks && !isKnown && !hasOtherTime
 	return isOwnCopy || origin.Matches(l.getSavedDirectoryID(source.Path))
 }
 
@@ -247,32 +256,19 @@ func (s *moveSearch) matchCopiedUp(files []copiedUpFile) {
 		}
 	}
 	if slices.ContainsFunc(files, func(file copiedUpFile) bool { return file.hasHardLinks && s.isGuessed[file.after.Path] }) {
-		s.removeHardLinks(files)
+		s.removeHardLinks()
 	}
 }
 
 // removeHardLinks removes the targets of matchCopiedUp that are only links: all of an inode that is still at its saved path,
 // and the covered ones of an inode that is saved at an uncovered path.
-func (s *moveSearch) removeHardLinks(files []copiedUpFile) {
-	hasOtherTime := map[string]bool{}
-	for _, file := range files {
-		hasOtherTime[file.after.Path] = !s.isOwnTime(file.after.Path, file.baseModifiedNanos)
-	}
-	// An output may be omitted, so it does not stand for a source that was linked there. Content can identify a deleted source, but not a replaced one.
-	isSavedPath := func(path, source string) bool {
-		mayBeLink := s.isOutput(path) && !s.isOutput(source) && (hasOtherTime[path] || s.capture.Tree.Get(source).Kind == manifest.File)
-		return !s.isGuessed[path] && s.savedTree.Get(path).Kind == manifest.File && !mayBeLink
-	}
+func (s *moveSearch) removeHardLinks() {
 	isCovered := func(path string) bool {
 		c, _ := s.changes.find(path)
 		return s.isCovered(c)
 	}
 	for _, paths := range s.capture.GroupPathsByInode() {
-		index := slices.IndexFunc(paths, func(path string) bool { return s.isGuessed[path] })
-		if index < 0 {
-			continue
-		}
-		isAtSavedPath := slices.ContainsFunc(paths, func(path string) bool { return isSavedPath(path, s.moves[paths[index]]) })
+		isAtSavedPath := slices.ContainsFunc(paths, func(path string) bool { return !s.isGuessed[path] && s.savedTree.Get(path).Kind == manifest.File })
 		hasUncoveredTarget := slices.ContainsFunc(paths, func(path string) bool { return s.isGuessed[path] && !isCovered(path) })
 		for _, path := range paths {
 			if s.isGuessed[path] && (isAtSavedPath || hasUncoveredTarget && isCovered(path)) {
