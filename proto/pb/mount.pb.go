@@ -989,6 +989,8 @@ type CommitState struct {
 	// The change sets whose paths the executor has forgotten. Any change may belong to them.
 	ForgottenChangeSetIds [][]byte             `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
 	AcknowledgedRefusal   *AcknowledgedRefusal `protobuf:"bytes,22,opt,name=acknowledged_refusal,json=acknowledgedRefusal,proto3" json:"acknowledged_refusal,omitempty"`
+	// The acknowledgement_id of the last request that was opened while no commit was pending. It identifies that request's record.
+	LastAcknowledgementId string `protobuf:"bytes,23,opt,name=last_acknowledgement_id,json=lastAcknowledgementId,proto3" json:"last_acknowledgement_id,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -1091,6 +1093,13 @@ func (x *CommitState) GetAcknowledgedRefusal() *AcknowledgedRefusal {
 		return x.AcknowledgedRefusal
 	}
 	return nil
+}
+
+func (x *CommitState) GetLastAcknowledgementId() string {
+	if x != nil {
+		return x.LastAcknowledgementId
+	}
+	return ""
 }
 
 // What the last acknowledgement of an error removed from a CommitState. Its client can still report outcome_unknown, if the reply was lost.
@@ -1367,7 +1376,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
 	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\x12*\n" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
-	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\"\xa2\x04\n" +
+	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\"\xda\x04\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1381,7 +1390,8 @@ const file_mount_proto_rawDesc = "" +
 	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x12(\n" +
 	"\x10change_set_count\x18\x05 \x01(\x04R\x0echangeSetCount\x127\n" +
 	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x12Q\n" +
-	"\x14acknowledged_refusal\x18\x16 \x01(\v2\x1e.snapws.v1.AcknowledgedRefusalR\x13acknowledgedRefusal\"\xb9\x01\n" +
+	"\x14acknowledged_refusal\x18\x16 \x01(\v2\x1e.snapws.v1.AcknowledgedRefusalR\x13acknowledgedRefusal\x126\n" +
+	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\"\xb9\x01\n" +
 	"\x13AcknowledgedRefusal\x12-\n" +
 	"\x12acknowledgement_id\x18\x01 \x01(\tR\x11acknowledgementId\x129\n" +
 	"\fopen_request\x18\x02 \x01(\v2\x16.snapws.v1.OpenRequestR\vopenRequest\x128\n" +

@@ -118,6 +118,54 @@ func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 	})
 }
 
+func TestUnstoredRequestAfterAnUnreportedCommit(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		lossyClient, droppingClient := newClientWithoutReplies(t, cluster), newClientWithoutExecutor(t, cluster)
+		guarded := client.CommitOptions{RequireUnchanged: []string{"input"}}
+		const laterChange = "cp input later"
+		// Each case gets a mount whose guarded commit is unreported generation 2, after which input has changed.
+		for name, test := range map[string]func(w *workspace, r *run){
+			"equal preconditions": func(w *workspace, r *run) {
+				r.execute(laterChange).commitWithoutReply(droppingClient, guarded)
+				require.EqualValues(w.t, 2, r.failCommit(plain, client.ErrConflict).CommittedGeneration)
+			},
+			"rebase": func(w *workspace, r *run) {
+				r.execute(laterChange).commitWithoutReply(droppingClient, guarded).rebase(client.RebaseOptions{})
+				require.EqualValues(w.t, 2, r.failCommit(guarded, client.ErrConflict).CommittedGeneration)
+			},
+			"fork": func(w *workspace, r *run) {
+				r.execute(laterChange).commitWithoutReply(droppingClient, client.CommitOptions{ToFork: w.name + "-fork"})
+				require.EqualValues(w.t, 2, r.failCommit(plain, client.ErrInvalidArgument).CommittedGeneration)
+			},
+			"message": func(w *workspace, r *run) {
+				r.execute(laterChange).commitWithoutReply(droppingClient, client.CommitOptions{Message: "Save"}).commit(plain)
+				require.Equal(w.t, "Save", w.readLog()[0].Message)
+			},
+			"repeat without a later change": func(w *workspace, r *run) {
+				result := r.commitWithoutReply(droppingClient, guarded).commit(plain)
+				require.Equal(w.t, []any{uint64(2), true}, []any{result.Generation, result.Changed})
+				require.Nil(w.t, r.unmountWithResult(client.UnmountOptions{}))
+			},
+			"repeat and a rebase without a later change": func(w *workspace, r *run) {
+				r.commitWithoutReply(droppingClient, guarded).rebase(client.RebaseOptions{})
+				result := r.commit(guarded)
+				require.Equal(w.t, []any{uint64(2), true}, []any{result.Generation, result.Changed})
+			},
+			"record of the applied commit alone": func(w *workspace, r *run) {
+				require.EqualValues(w.t, 4, r.execute(laterChange).commit(plain).Generation)
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				w := newWorkspace(t, cluster, "echo 1 > input")
+				r := w.mount(0, "cp input output").commitWithoutReply(lossyClient, guarded)
+				w.change("echo 2 > input")
+				test(w, r)
+			})
+		}
+	})
+}
+
 func TestPlainCommitAfterAnExecutorDiedWithTheRequest(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		w, executor := newWorkspace(t, cluster, "echo 1 > input"), cluster.Executors[0]

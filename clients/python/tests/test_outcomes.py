@@ -161,6 +161,22 @@ def drop_request(_exchange):
     yield
 
 
+def test_unreported_result_does_not_discard_a_later_record(client, workspace, monkeypatch, fail_next_reply):
+    mount = client.mount(workspace)
+    write_output(mount)
+    fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError):
+        mount.commit(require_unchanged=["input"])
+    (mount.path / "later").write_text("1\n")
+    change_file(client, workspace, "input")
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_request)
+        with pytest.raises(snapws.OutcomeUnknownError):
+            mount.commit(require_unchanged=["input"])
+    with pytest.raises(snapws.ConflictError):
+        mount.commit()
+
+
 def test_records_of_messages_leave_space_for_conditions(client, workspace, monkeypatch):
     mount = client.mount(workspace)
     write_output(mount)

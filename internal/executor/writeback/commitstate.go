@@ -165,7 +165,7 @@ func (l *CommitState) newState() *pb.CommitState {
 		OpenRequest: l.state.GetOpenRequest(), Unreported: l.state.GetUnreported(), Superseding: l.state.GetSuperseding(),
 		LastGeneration: l.state.GetLastGeneration(), LastIndex: l.state.GetLastIndex(), Rebased: l.GetRebased(),
 		ChangeSetCount: l.state.GetChangeSetCount(), ForgottenChangeSetIds: l.state.GetForgottenChangeSetIds(),
-		AcknowledgedRefusal: l.state.GetAcknowledgedRefusal(),
+		AcknowledgedRefusal: l.state.GetAcknowledgedRefusal(), LastAcknowledgementId: l.state.GetLastAcknowledgementId(),
 	}
 }
 

@@ -54,7 +54,7 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 	earlier, lacksOptions, ownKey := l.state.GetUnreported(), false, request.GetRequestKey()
 	if open.GetHasUnknownConditions() {
 		if !requestrecord.HasConditions(request) {
-			return Answer{nil, l.newUnknownConditionsError(), true}
+			return Answer{nil, addEarlierOutcome(l.newUnknownConditionsError(), earlier), true}
 		}
 	} else if open != nil {
 		if err := l.checkOpenRequest(ctx, open, request); err != nil {
@@ -111,7 +111,7 @@ func (l *CommitState) reportOutcome(request *pb.CommitRequest, recoveryErr error
 		return Answer{}, false
 	}
 	response := proto.CloneOf(outcome.GetResponse())
-	endsCall := response.GetReplayed() || outcome.GetToFork() != ""
+	endsCall := isWholeAnswer(outcome)
 	first := &pb.CommitRequest{RequestKey: outcome.GetRequestKey(), ToFork: outcome.GetToFork()}
 	if key != "" && outcome.GetToFork() == "" {
 		first.Paths = request.GetPaths() // The key says that they are the same.
@@ -133,6 +133,11 @@ func (l *CommitState) reportOutcome(request *pb.CommitRequest, recoveryErr error
 		return Answer{}, false
 	}
 	return Answer{response, nil, true}, true
+}
+
+// isWholeAnswer reports whether the commit that reports outcome saves no later change.
+func isWholeAnswer(outcome *pb.CommitOutcome) bool {
+	return outcome.GetResponse().GetReplayed() || outcome.GetToFork() != ""
 }
 
 // findOwnResponse returns the response of this mount's earlier commit with the request's key, unless storage has freed that key.
@@ -265,6 +270,9 @@ func (l *CommitState) openRequest(request *pb.CommitRequest, hasInheritedKey boo
 	if state.AcknowledgedRefusal = nil; state.GetSuperseding() == nil {
 		options.ReplayedChanges = pb.ReplayedChanges_REPLAYED_CHANGES_REFUSE // It has no effect, and every run sets it.
 	}
+	if !l.HasPending() { // Otherwise the next outcome is that of the pending commit.
+		state.LastAcknowledgementId = request.GetAcknowledgementId()
+	}
 	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: uint64(l.GetShownGeneration()), HasInheritedKey: hasInheritedKey}
 	if proto.Size(options) == 0 {
 		l.state, l.isRequestUnstored = state, l.isRequestUnstored || l.state.GetOpenRequest() == nil
@@ -338,6 +346,7 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 		return nil
 	}
 	state.OpenRequest, state.Unreported, state.Superseding = old.GetOpenRequest(), old.GetUnreported(), narrowSuperseding(old.GetSuperseding(), plan.Changes)
+	state.LastAcknowledgementId = old.GetLastAcknowledgementId()
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
 

@@ -20,12 +20,13 @@ func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
 			return err
 		}
 	}
+	if outcome != nil && isOutcomeOf(outcome, record) && (key != "" || isWholeAnswer(outcome) || l.mayBeLastRequest(record)) {
+		return nil
+	}
 	record = proto.CloneOf(record)
-	record.Directory = nil
+	record.Directory, record.AcknowledgementId = nil, ""
 	state := l.newState()
 	switch {
-	case outcome != nil && isOutcomeOf(outcome, record):
-		return nil
 	case open == nil:
 		state.OpenRequest = &pb.OpenRequest{
 			Request: record, ShownGeneration: uint64(l.GetShownGeneration()), HasUnknownConditions: !requestrecord.HasOptions(record),
@@ -67,6 +68,13 @@ func (l *CommitState) RevokeAcknowledgement(refusalID string) error {
 // HasRevocableOutcome reports whether RevokeAcknowledgement can restore the result of an applied commit.
 func (l *CommitState) HasRevocableOutcome() bool {
 	return l.state.GetAcknowledgedRefusal().GetUnreported() != nil
+}
+
+// mayBeLastRequest is false for the record of another call than the last executed one, which can have equal options and cover later changes.
+// A record or a state of an earlier release has no acknowledgement ID.
+func (l *CommitState) mayBeLastRequest(record *pb.CommitRequest) bool {
+	recordID, lastID := record.GetAcknowledgementId(), l.state.GetLastAcknowledgementId()
+	return recordID == "" || lastID == "" || recordID == lastID
 }
 
 // isOutcomeOf reports whether outcome is that of record, or of a request with at least its conditions.

@@ -1,7 +1,8 @@
 // Package requestrecord lets a client leave the conditions of a commit with its mount, when the executor may not have stored them.
 //
 // A record is an extended attribute of the mount's root. Its value is a CommitRequest in Connect's JSON encoding,
-// or an empty one for a request whose conditions it cannot hold. Other attributes replace an acknowledgement or a removal of the TTL that did not arrive.
+// or an empty one, with only its acknowledgement ID, for a request whose conditions it cannot hold.
+// Other attributes replace an acknowledgement or a removal of the TTL that did not arrive.
 // The Python client writes the same formats.
 package requestrecord
 
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -48,7 +50,7 @@ func HasOptions(request *pb.CommitRequest) bool {
 func selectFields(request *pb.CommitRequest) *pb.CommitRequest {
 	selected := &pb.CommitRequest{
 		Directory: request.GetDirectory(), RequestKey: request.GetRequestKey(), Paths: request.GetPaths(), Merge: request.GetMerge(),
-		RequireUnchanged: request.GetRequireUnchanged(), RequireHead: request.GetRequireHead(),
+		RequireUnchanged: request.GetRequireUnchanged(), RequireHead: request.GetRequireHead(), AcknowledgementId: request.GetAcknowledgementId(),
 	}
 	if len(request.GetMessage()) <= maxMessageBytes {
 		selected.Message = request.GetMessage()
@@ -68,7 +70,7 @@ func Write(request *pb.CommitRequest) error {
 	if request.GetToFork() == "" && writeConditions(directory, record) == nil {
 		return nil
 	}
-	return writeConditions(directory, &pb.CommitRequest{})
+	return writeConditions(directory, &pb.CommitRequest{AcknowledgementId: request.GetAcknowledgementId()})
 }
 
 // writeConditions is writeRecord, and removes the records without conditions if record does not fit beside them.
@@ -98,7 +100,9 @@ func writeRecord(directory string, record *pb.CommitRequest) error {
 func getRecordName(record *pb.CommitRequest) (string, error) {
 	switch {
 	case HasConditions(record) || !HasOptions(record):
-		value, err := protojson.Marshal(record)
+		options := proto.CloneOf(record)
+		options.AcknowledgementId = ""
+		value, err := protojson.Marshal(options)
 		return fmt.Sprintf("%s%.8x", namePrefix, sha256.Sum256(value)), err
 	case record.GetMerge() != pb.MergeMode_MERGE_MODE_NONE:
 		return mergeRecordName, nil

@@ -14,7 +14,7 @@ _NAME_PREFIX = "user.snapws.commit."
 _MERGE_RECORD_NAME, _MESSAGE_RECORD_NAME = _NAME_PREFIX + "merge", _NAME_PREFIX + "message"
 """A record without conditions replaces the last one of its kind, so that such records cannot fill the space."""
 _CONDITION_FIELDS = ("requestKey", "toFork", "requireHead", "requireUnchanged")
-_RECORDED_FIELDS = ("directory", "requestKey", "paths", "merge", "requireHead", "requireUnchanged")
+_RECORDED_FIELDS = ("directory", "requestKey", "paths", "merge", "requireHead", "requireUnchanged", "acknowledgementId")
 _MAX_MESSAGE_BYTES = 1024
 """It keeps a message from displacing the conditions: ext4 has 4 KiB for all attributes of a directory."""
 
@@ -35,7 +35,7 @@ def write_request_record(request: Message) -> None:
         with contextlib.suppress(OSError):
             _write_conditions(directory, record)
             return
-    _write_conditions(directory, {})
+    _write_conditions(directory, {"acknowledgementId": request["acknowledgementId"]})
 
 
 def write_acknowledgement(request: Message, workspace: str, generation: int) -> None:
@@ -59,7 +59,8 @@ def write_ttl_removal(directory: Path, mount_id: str) -> None:
 def _write_conditions(directory: bytes, record: Message) -> None:
     """Write record, and remove the records without conditions if it does not fit beside them."""
     value = json.dumps(record).encode()
-    name = _NAME_PREFIX + hashlib.sha256(value).hexdigest()[:16]  # Repeats share a name.
+    options = json.dumps(record | {"acknowledgementId": ""}).encode()
+    name = _NAME_PREFIX + hashlib.sha256(options).hexdigest()[:16]  # Repeats share a name.
     for removable_name in (_MESSAGE_RECORD_NAME, _MERGE_RECORD_NAME, None):
         try:
             os.setxattr(directory, name, value)
