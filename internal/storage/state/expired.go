@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
@@ -33,12 +34,26 @@ func (t *transaction) addTombstone(workspace *pb.WorkspaceRecord) {
 	}
 	t.setRecord(makeKey(tableTombstone, workspace.Id), &pb.WorkspaceRecord{
 		Id: workspace.Id, Name: workspace.Name, Head: workspace.Head, RootId: workspace.RootId, Bases: workspace.Bases,
-		HashesSummaryKeys: workspace.HashesSummaryKeys,
+		HashesSummaryKeys: workspace.HashesSummaryKeys, DeletedClock: workspace.DeletedClock, DeletedNs: workspace.DeletedNs,
 	})
-	if key := makeKey(tableDeletedName, []byte(workspace.Name)); t.get(key) == nil {
-		t.set(key, workspace.Id)
-	}
+	t.updateDeletedName(workspace)
 	t.startTimer(timerTombstone, t.global.Clock, workspace.Id, nil)
+}
+
+// updateDeletedName points tableDeletedName to a deleted workspace, if its name has no entry or that of an earlier tombstone.
+func (t *transaction) updateDeletedName(workspace *pb.WorkspaceRecord) {
+	key := makeKey(tableDeletedName, []byte(workspace.Name))
+	if currentID := t.get(key); currentID != nil {
+		if tombstone := t.getTombstone(currentID); tombstone == nil || !isDeletedAfter(workspace, tombstone) {
+			return
+		}
+	}
+	t.set(key, workspace.Id)
+}
+
+// isDeletedAfter uses the wall time to order deletions with the same log clock.
+func isDeletedAfter(workspace, other *pb.WorkspaceRecord) bool {
+	return cmp.Or(cmp.Compare(workspace.DeletedClock, other.DeletedClock), cmp.Compare(workspace.DeletedNs, other.DeletedNs)) > 0
 }
 
 func (t *transaction) removeTombstone(workspaceID []byte) {

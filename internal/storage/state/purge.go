@@ -95,10 +95,10 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 		return &pb.Result{}, nil
 	}
 	// Its name in tableDeletedName leads a repeat to the record.
-	if key := makeKey(tableDeletedName, []byte(workspace.Name)); workspace.Status == statusLive {
+	if workspace.Status == statusLive {
 		t.markDeleted(r, workspace)
-	} else if t.get(key) == nil {
-		t.set(key, workspace.Id)
+	} else {
+		t.updateDeletedName(workspace)
 	}
 	t.discardWorkspace(workspace)
 	return &pb.Result{}, nil

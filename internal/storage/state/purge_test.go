@@ -241,6 +241,34 @@ func TestRepeatedDeletionPurgesNoOlderWorkspaceOfThatName(t *testing.T) {
 	c.Accept(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w", WorkspaceId: olderID}))
 }
 
+func TestPurgeTakesTheLastDeletedWorkspaceAfterAnOlderOneExpired(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"within its retention": 0, "after its retention": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := statetest.New(t)
+			c.Configure(time.Hour, 24*time.Hour)
+			createAndDelete := func(change string) []byte {
+				workspaceID := c.Create("w", change)
+				c.Accept(statetest.NewCommand(&pb.DeleteWorkspace{Workspace: "w"}))
+				return workspaceID
+			}
+			createAndDelete("a=1")
+			c.Advance(40 * time.Minute)
+			expectedID := createAndDelete("a=2")
+			createAndDelete("a=3")
+			c.Accept(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w", NewName: "recovered"}))
+			c.Advance(30 * time.Minute)
+			require.Equal(t, 1, c.CountRecords()["Z"])
+			c.Advance(delay)
+			for range 2 { // The repeat must report the same purge.
+				plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
+				require.NoError(t, err)
+				require.Equal(t, expectedID, plan.WorkspaceId)
+				finishPurge(t, c, "w", 0)
+			}
+		})
+	}
+}
+
 func TestExecutorIsNamedUntilItReportsThePurge(t *testing.T) {
 	c := statetest.New(t)
 	createWithSecret(c, "first")

@@ -63,15 +63,18 @@ func (v *View) newPurgeOperation(workspace *pb.WorkspaceRecord, before uint64) *
 	}
 }
 
-// findLastDeletedID returns nil if no deleted workspace has this name. tableDeletedName lacks it if a later one was recovered.
+// findLastDeletedID returns nil if no deleted workspace has this name.
+// If a later one was recovered, tableDeletedName has no entry for it, or that of an earlier tombstone.
 func (v *View) findLastDeletedID(name string) []byte {
-	if deletedID := v.get(makeKey(tableDeletedName, []byte(name))); deletedID != nil {
-		return deletedID
-	}
 	var last *pb.WorkspaceRecord
+	if deletedID := v.get(makeKey(tableDeletedName, []byte(name))); deletedID != nil {
+		if last = v.getTombstone(deletedID); last == nil {
+			return deletedID
+		}
+	}
 	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
 		workspace := decodeRecord[pb.WorkspaceRecord](value)
-		if workspace.Name == name && workspace.Status == statusDeleted && workspace.DeletedClock >= last.GetDeletedClock() {
+		if workspace.Name == name && workspace.Status == statusDeleted && (last == nil || isDeletedAfter(workspace, last)) {
 			last = workspace
 		}
 	}
