@@ -61,6 +61,9 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 			}
 			afterGeneration++
 		}
+		if fenceIndex == nil { // The leader may have been upgraded. The next poll reports a failure of storage.
+			fenceIndex, _ = s.storage.QueryFenceIndex(ctx)
+		}
 	}
 }
 

@@ -21,7 +21,8 @@ import (
 
 // fakeCluster has three nodes in distinct zones. The client is in the zone of node 1.
 type fakeCluster struct {
-	leaderID atomic.Uint64
+	supportedVersion atomic.Uint32
+	leaderID         atomic.Uint64
 	// silentID accepts requests and never answers.
 	silentID      atomic.Uint64
 	proposalCount atomic.Int64
@@ -52,7 +53,8 @@ func (n fakeNode) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		time.Sleep(time.Millisecond)
 	}
 	leaderID := n.cluster.leaderID.Load()
-	return &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: &pb.NodeStatus{State: "ready"}}, n.waitIfSilent(ctx)
+	status := &pb.NodeStatus{State: "ready", SupportedFormatVersion: n.cluster.supportedVersion.Load()}
+	return &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: status}, n.waitIfSilent(ctx)
 }
 
 func (n fakeNode) ReadManifest(ctx context.Context, _ *pb.ReadManifestRequest, stream *connect.ServerStream[pb.ManifestPage]) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -37,4 +38,17 @@ func TestStatusAfterAFenceReplacesOneOfTheLostHistory(t *testing.T) {
 	require.Len(t, client.GetMembership().GetMembers(), 2)
 	guess, _ := client.getLeaderGuess()
 	require.EqualValues(t, 1, guess.nodeID)
+}
+
+func TestStatusOfAVersion2BuildGivesNoFenceIndex(t *testing.T) {
+	cluster := startFakeCluster(t, nil)
+	cluster.supportedVersion.Store(format.StateVersion2)
+	fenceIndex, err := cluster.client.QueryFenceIndex(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, fenceIndex)
+
+	cluster.supportedVersion.Store(format.StateVersion3)
+	fenceIndex, err = cluster.client.QueryFenceIndex(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, new(uint64(0)), fenceIndex)
 }

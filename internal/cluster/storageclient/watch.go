@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
@@ -17,12 +18,14 @@ const (
 )
 
 // PollChanges returns some of the generations after afterGeneration, or none after ChangePollPeriod. It needs format version 2.
-// It fails with base_expired if storage has recovered from a loss since QueryFenceIndex returned fenceIndex.
+// It fails with base_expired if storage has recovered from a loss since QueryFenceIndex returned fenceIndex, unless that is nil.
 // Concurrent calls with the same arguments share one request and its result, which they must not modify.
-func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGeneration, fenceIndex uint64) ([]*pb.GenerationChanges, error) {
-	results := c.changePolls.DoChan(fmt.Sprintf("%x/%d/%d", workspaceID, afterGeneration, fenceIndex), func() (any, error) {
+func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGeneration uint64, fenceIndex *uint64) ([]*pb.GenerationChanges, error) {
+	request := &pb.PollChangesRequest{WorkspaceId: workspaceID, AfterGeneration: afterGeneration, FenceIndex: fenceIndex}
+	key := fmt.Sprintf("%x/%d/%t/%d", workspaceID, afterGeneration, fenceIndex != nil, request.GetFenceIndex())
+	results := c.changePolls.DoChan(key, func() (any, error) {
 		// The request outlives its first caller by one poll, or one outage timeout, at most.
-		return c.readChanges(context.WithoutCancel(ctx), &pb.PollChangesRequest{WorkspaceId: workspaceID, AfterGeneration: afterGeneration, FenceIndex: &fenceIndex})
+		return c.readChanges(context.WithoutCancel(ctx), request)
 	})
 	select {
 	case result := <-results:
@@ -33,11 +36,15 @@ func (c *Client) PollChanges(ctx context.Context, workspaceID []byte, afterGener
 }
 
 // QueryFenceIndex returns GlobalRecord.fence_index from a linearizable read. A node that is catching up has a lower one.
-func (c *Client) QueryFenceIndex(ctx context.Context) (uint64, error) {
-	status, err := Read(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
+// It returns nil if the leader's build supports only version 2, whose status has no fence_index.
+func (c *Client) QueryFenceIndex(ctx context.Context) (*uint64, error) {
+	status, err := CallLeader(ctx, c, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.GetNodeStatusResponse, error) {
 		return c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{IsLinearizable: true})
 	})
-	return status.GetFenceIndex(), err
+	if err != nil || status.GetNode().GetSupportedFormatVersion() < format.StateVersion3 {
+		return nil, err
+	}
+	return new(status.GetFenceIndex()), nil
 }
 
 // readChanges joins the pages of a generation that exceeds one.
