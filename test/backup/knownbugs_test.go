@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"strings"
 	"testing"
 
@@ -60,5 +62,62 @@ func TestWatchAndPutAcceptALostGenerationNumber(t *testing.T) {
 		require.NoError(t, err)
 		checkFile(t, cluster.Mount(cluster.Executors[0], "ws", client.MountOptions{}), "stale")
 		return errors.New("the put replaced a commit that its caller had not read")
+	})
+}
+
+// restoreSalvagedBackup starts a cluster in which the file "1" of the workspace "ws" is lost.
+func restoreSalvagedBackup(t *testing.T, storageFlags ...string) (_ *testcluster.Cluster, lostContent []byte) {
+	source, contents := startWithDamagedPack(t, 1<<20, storageFlags...) // A put of a small file uploads every chunk.
+	location := t.TempDir()
+	output, exitCode := source.RunCLI(source.Executors[0], "backup", "create", location, "--identity-dir", source.Storage[0].IdentityDirectory)
+	require.Equal(t, 1, exitCode, output)
+	return testcluster.Start(t, testcluster.Config{
+		StorageCount: 1, ExecutorCount: 2, StorageFlags: storageFlags, BackupLocation: location, BackupName: listBackups(t, source, location)[0],
+	}), contents[1]
+}
+
+func TestPutOfLostContentIsUnreadable(t *testing.T) {
+	t.Parallel()
+	cluster, content := restoreSalvagedBackup(t)
+	_, err := cluster.Executors[0].Client.Put(t.Context(), "ws", "copy", bytes.NewReader(content), client.PutOptions{BaseGeneration: 1})
+	require.NoError(t, err)
+	expectedfailure.Run(t, "put-of-lost-content-is-unreadable", `(?s)^cat exited 1: .*not_found`, func() error {
+		path := cluster.NewPath()
+		if output, exitCode := cluster.RunCLI(cluster.Executors[1], "cat", "ws", "copy", "--output", path, "--json"); exitCode != 0 {
+			return fmt.Errorf("cat exited %d: %s", exitCode, output)
+		}
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(content, actual))
+		return nil
+	})
+}
+
+func TestLostPartOutlivesEveryRetainedFile(t *testing.T) {
+	t.Parallel()
+	cluster, _ := restoreSalvagedBackup(t, "--retention=1s")
+	ctx, executor := t.Context(), cluster.Executors[0]
+	_, err := executor.Client.Fork(ctx, "ws", "fork", client.ForkOptions{})
+	require.NoError(t, err)
+	testcluster.WaitUntil(t, "the source has no pin", func() bool {
+		_, err = executor.Client.Delete(ctx, "ws")
+		return !errors.Is(err, client.ErrBusy)
+	})
+	require.NoError(t, err)
+	output, exitCode := cluster.RunCLI(executor, "put", "fork", "1", "--delete", "--base-generation=1")
+	require.Zero(t, exitCode, output)
+	testcluster.WaitUntil(t, "no retained file needs the lost part", func() bool {
+		deleted, listErr := executor.Client.ListDeletedWorkspaces(ctx)
+		_, collectErr := executor.Client.Collect(ctx, "")
+		problems, verifyErr := executor.Client.Verify(ctx, "")
+		return errors.Join(listErr, collectErr, verifyErr) == nil && len(deleted) == 0 && len(problems) == 0
+	})
+	expectedfailure.Run(t, "lost-part-outlives-every-retained-file", `^the number of lost_packs is 1$`, func() error {
+		_, err := executor.Client.Collect(ctx, "")
+		require.NoError(t, err)
+		if lostCount := len(createBackup(t, cluster, t.TempDir()).LostPacks); lostCount > 0 {
+			return fmt.Errorf("the number of lost_packs is %d", lostCount)
+		}
+		return nil
 	})
 }

@@ -19,20 +19,20 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
-	source, location, random := cluster.NewDirectory(), t.TempDir(), rand.NewChaCha8([32]byte{})
-	contents := make([][]byte, 3)
+// startWithDamagedPack creates the workspace "ws" with the files "0" to "2", and corrupts the only copy of "1".
+func startWithDamagedPack(t *testing.T, fileSize int, storageFlags ...string) (_ *testcluster.Cluster, contents [][]byte) {
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, StorageFlags: storageFlags})
+	source, random := cluster.NewDirectory(), rand.NewChaCha8([32]byte{})
+	contents = make([][]byte, 3)
 	for index := range contents {
-		contents[index] = make([]byte, chunk.MaxSize)
+		contents[index] = make([]byte, fileSize)
 		_, _ = random.Read(contents[index])
 		require.NoError(t, os.WriteFile(filepath.Join(source, fmt.Sprint(index)), contents[index], 0o644))
 	}
 	cluster.Create("ws", source)
 	_, err := cluster.Executors[0].Client.Collect(t.Context(), "")
 	require.NoError(t, err)
-	marker := contents[1][chunk.MaxSize/2:][:16]
+	marker := contents[1][fileSize/2:][:16]
 	require.NoError(t, filepath.WalkDir(filepath.Join(cluster.Storage[0].DataDirectory, packstore.DirectoryName), func(path string, _ fs.DirEntry, _ error) error {
 		if data, err := os.ReadFile(path); err == nil && bytes.Contains(data, marker) {
 			data[bytes.Index(data, marker)] ^= 1
@@ -40,7 +40,13 @@ func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
 		}
 		return nil
 	}))
+	return cluster, contents
+}
 
+func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {
+	t.Parallel()
+	cluster, contents := startWithDamagedPack(t, chunk.MaxSize)
+	location := t.TempDir()
 	var summary backup.Summary
 	for range 2 { // The second backup prunes the first, and keeps their common objects.
 		output, exitCode := cluster.RunCLI(cluster.Executors[0], "backup", "create", location,
