@@ -68,7 +68,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### 9. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
-- **Trigger:** After a power loss, the run appends to a torn file, or runs `touch -m` on it, before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
+- **Trigger:** After a power loss, the run appends to a torn file, or runs `touch -m` or `touch -r` on it, before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
 - **Cause:** Any write counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
 - **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the append.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
@@ -164,6 +164,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Read sources in a child process.
 - **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
+### 37. [A `KeyboardInterrupt` leaves a mount that no exception names](bugs/keyboard-interrupt-leaves-a-mount.md)
+
+- **Trigger:** The signal arrives while Python's blocking client runs its own code, and is not waiting: 6 of 222 interrupts at random times. The mount's TTL ends it.
+- **Cause:** `_run_shielded` catches an interrupt only at its `yield`. One in the loops of `run_blocking` or `execute` abandons the generator.
+- **Suggested fix:** Throw the interrupt into the generator. No fix was tried.
+- **Test:** `test_keyboard_interrupt_names_or_removes_the_mount` in `clients/python/tests/test_known_bugs.py`, as an expected failure.
+
 ### 26. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
@@ -187,12 +194,12 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - An excluded copy of a deleted file, or a file derived from it, [counts as its move](bugs/replaced-and-restored-moves-were-lost.md) and is saved.
 - Excluded entries [count against the limit on entries](bugs/excluded-file-counted-against-the-limit.md) in a commit that deletes a file.
 - A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) if recovery's scan failed, after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
-- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template. YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only as text.
+- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template. YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only as text. `1` and `true`, or `0.0` and `-0.0`, count as different keys.
 - A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
+- A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - A cluster that an earlier release restored from a salvaged backup [has no record of the loss](bugs/restore-forgot-a-salvaged-loss.md), so its backups pass `backup verify`.
 - In a precondition, an existing name with only a class, alternatives or an escape, such as `[id]`, [is literal](bugs/file-named-like-a-wildcard-disabled-a-glob.md), and no glob.
-- A `KeyboardInterrupt` inside Python's blocking client [can skip its clean-up](bugs/python-cleanup-waited-for-a-silent-executor.md). The mount's TTL then ends it.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - Recovery stores a lost manifest [beyond the cache's size](bugs/manifest-exceeds-the-cache-size.md), so that its mount keeps its changes.
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
