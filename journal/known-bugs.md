@@ -28,6 +28,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
+### 99. [A power loss undoes a write that `fdatasync` confirmed](bugs/fdatasync-after-copy-up-is-lost.md)
+
+- **Trigger:** On an overlay, a run overwrites part of a base file for the first time, syncs it with `fdatasync`, `msync` or `O_DSYNC`, and the power fails within about 5 s. The file has its base content, and `commit` reports no error.
+- **Cause:** The link that ends a copy-up waits for ext4's next journal commit, and `fdatasync` of an overwrite commits no transaction (M9). A plain overlayfs does the same.
+- **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but made creating files 20 times slower, and the suites have not run with it.
+- **Test:** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
+
 ### 4. [`unmount` drops the uncommitted deletion of a file that a replayed step created](bugs/unmount-drops-a-reverted-replay.md)
 
 - **Trigger:** A rerun from the first run's generation replays the step that created a file, and deletes the file. `status` lists no change, `unmount` exits 0, and the head keeps the file.
@@ -185,6 +192,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** None: accepting those files would also commit torn ones.
 - **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
 
+### 99. [An executor does not start while its device server is paused](bugs/paused-device-server-blocks-a-restart.md)
+
+- **Trigger:** The executor restarts while the server is stopped. It exits 1 after 20 s. Nothing is lost.
+- **Cause:** The start needs the server's handshake, which hands over the incomplete segments.
+- **Suggested fix:** Adopt segments into an open cache, and defer the recovery of incomplete mounts until then. No fix was tried.
+- **Test:** `TestPausedDeviceServerBlocksAnExecutorRestart` in `test/ondemand`, as an expected failure.
+
 ## Limits of fixes
 
 The fixed bugs' files name what each fix does not cover. These cases are known only from the code, or are beyond the fault model:
@@ -197,6 +211,8 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template. YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only as text. `1` and `true`, or `0.0` and `-0.0`, count as different keys.
 - A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
 - A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
+- If an open request has conditions, an unstored `--to-fork` or over 3 KiB of other preconditions [does not refuse the next plain commit](bugs/open-request-hid-unknown-conditions.md), which has only the first request's conditions.
+- `mounts` shows [no `problem` for a revoked acknowledgement](bugs/unmount-ignored-a-revocation.md) or an unstored request until another call on the mount has adopted its record.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - A cluster that an earlier release restored from a salvaged backup [has no record of the loss](bugs/restore-forgot-a-salvaged-loss.md), so its backups pass `backup verify`.
 - In a precondition, an existing name with only a class, alternatives or an escape, such as `[id]`, [is literal](bugs/file-named-like-a-wildcard-disabled-a-glob.md), and no glob.
