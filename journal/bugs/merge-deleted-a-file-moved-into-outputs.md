@@ -2,15 +2,20 @@
 
 **Found by** an independent tester (a model). One run committed `mv r build/r`. Another ran `rm -r build` and committed with `--merge text`: exit 0, and `r` was under neither name.
 
-**Cause.** A merge deleted upstream's regenerable files with their directory, and storage does not record which of them are moved files.
+**Cause.** A merge deleted upstream's regenerable files with their directory, and storage did not record which of them are moved files.
 
 **Fix.** The deletion of a regenerable directory is dropped, and listed under `skipped`, if upstream wrote any file in it. That needs no inference. The whole directory stays, so that it keeps its `CACHEDIR.TAG`.
 Outputs in a deleted directory of sources are still deleted, unless one has the name or the bytes of a file that upstream removed, which conflicts.
 
-**Not covered.** In a deleted directory of sources, a file that upstream both renamed and edited, or created after the mount's base, still passes for an output.
-A conflict for every output there would refuse the deletion of a package whenever another run imports it.
+**Second fix.** In a deleted directory of sources, a file that upstream both renamed and edited, or created after the mount's base, still passed for an output.
+Since format version 3, the row of a regenerable write keeps the last generation that wrote the file with another role, as a move's target has. A merge or rebase conflicts if that is after its base.
+A generation, and not a flag, lets a run delete a moved file that it has seen, even if upstream has rebuilt it since.
 
-**Cost.** A clean beside a concurrent build is not saved. A merge that meets a deleted output reads upstream's whole change list. Not measured.
+**Rejected.** A conflict for every output there would refuse the deletion of a package whenever another run imports it.
 
-**Test.** `TestDeletedOutputDirectoryKeepsAFileThatUpstreamMovedThere` in `test/writeback`.
-`TestMergeDeletesAFileThatUpstreamMovedIntoOutputs` in `test/knownbugs` shows the open case, as an expected failure.
+**Not covered.** Until format version 3 is active, only the name and the bytes tell a moved file.
+
+**Cost.** A clean beside a concurrent build is not saved. A merge that meets a deleted output reads upstream's whole change list, and those outputs' entries. A regenerable row grows by at least 2 bytes. Not measured.
+An output that was written before version 3, or by an executor of release 1e12859, conflicts once with a deletion from an older base.
+
+**Tests.** `TestDeletedOutputDirectoryKeepsAFileThatUpstreamMovedThere` and `TestDeletedSourceDirectoryConflictsOnlyWithMovedOutputs` in `test/writeback`.

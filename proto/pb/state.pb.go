@@ -1095,9 +1095,12 @@ type RowRecord struct {
 	// Since version 2. The writer created the directory, which another commit had created first. A time row repeats this.
 	IsMergedCreation bool `protobuf:"varint,12,opt,name=is_merged_creation,json=isMergedCreation,proto3" json:"is_merged_creation,omitempty"`
 	// Since version 2. A commit's row keeps this for watch, because the replaced row can be collected.
-	Replaced      ReplacedEntry `protobuf:"varint,13,opt,name=replaced,proto3,enum=snapws.v1.ReplacedEntry" json:"replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replaced ReplacedEntry `protobuf:"varint,13,opt,name=replaced,proto3,enum=snapws.v1.ReplacedEntry" json:"replaced,omitempty"`
+	// Since version 3. Set if the content was written with CHANGE_ROLE_REGENERABLE. It is then the newest generation
+	// that wrote the file with another role, or 0 if none has since the path was last absent.
+	RequiredGeneration *uint64 `protobuf:"varint,14,opt,name=required_generation,json=requiredGeneration,proto3,oneof" json:"required_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RowRecord) Reset() {
@@ -1184,6 +1187,13 @@ func (x *RowRecord) GetReplaced() ReplacedEntry {
 		return x.Replaced
 	}
 	return ReplacedEntry_REPLACED_ENTRY_OTHER_CONTENT
+}
+
+func (x *RowRecord) GetRequiredGeneration() uint64 {
+	if x != nil && x.RequiredGeneration != nil {
+		return *x.RequiredGeneration
+	}
+	return 0
 }
 
 // The descendants of one directory.
@@ -2388,7 +2398,7 @@ const file_state_proto_rawDesc = "" +
 	"\torigin_id\x18\t \x01(\fR\boriginId\x12.\n" +
 	"\x10superseded_clock\x18\n" +
 	" \x01(\x03H\x00R\x0fsupersededClock\x88\x01\x01B\x13\n" +
-	"\x11_superseded_clock\"\xc5\x02\n" +
+	"\x11_superseded_clock\"\x93\x03\n" +
 	"\tRowRecord\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12)\n" +
@@ -2399,7 +2409,9 @@ const file_state_proto_rawDesc = "" +
 	"\vtime_writer\x18\v \x01(\x04R\n" +
 	"timeWriter\x12,\n" +
 	"\x12is_merged_creation\x18\f \x01(\bR\x10isMergedCreation\x124\n" +
-	"\breplaced\x18\r \x01(\x0e2\x18.snapws.v1.ReplacedEntryR\breplaced\"\xc1\x03\n" +
+	"\breplaced\x18\r \x01(\x0e2\x18.snapws.v1.ReplacedEntryR\breplaced\x124\n" +
+	"\x13required_generation\x18\x0e \x01(\x04H\x00R\x12requiredGeneration\x88\x01\x01B\x16\n" +
+	"\x14_required_generation\"\xc1\x03\n" +
 	"\rSummaryRecord\x12\x1f\n" +
 	"\vchild_count\x18\x01 \x01(\x03R\n" +
 	"childCount\x12\x1e\n" +
@@ -2629,6 +2641,7 @@ func file_state_proto_init() {
 	file_purge_proto_init()
 	file_state_proto_msgTypes[5].OneofWrappers = []any{}
 	file_state_proto_msgTypes[7].OneofWrappers = []any{}
+	file_state_proto_msgTypes[8].OneofWrappers = []any{}
 	file_state_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1179,6 +1179,8 @@ type HeadEntry struct {
 	Author            string `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
 	// Since version 2. The newest generation that replaced the directory at the path, or 0.
 	ReplacedGeneration uint64 `protobuf:"varint,4,opt,name=replaced_generation,json=replacedGeneration,proto3" json:"replaced_generation,omitempty"`
+	// Since version 3. The newest generation that wrote the file or link with a role other than CHANGE_ROLE_REGENERABLE, or 0.
+	RequiredGeneration uint64 `protobuf:"varint,5,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
 	// Since version 2. As in Conflict.
 	Labels        map[string]string `protobuf:"bytes,15,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1239,6 +1241,13 @@ func (x *HeadEntry) GetAuthor() string {
 func (x *HeadEntry) GetReplacedGeneration() uint64 {
 	if x != nil {
 		return x.ReplacedGeneration
+	}
+	return 0
+}
+
+func (x *HeadEntry) GetRequiredGeneration() uint64 {
+	if x != nil {
+		return x.RequiredGeneration
 	}
 	return 0
 }
@@ -2540,12 +2549,13 @@ const file_storage_proto_rawDesc = "" +
 	"\tmin_index\x18\x01 \x01(\x04R\bminIndex\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\fR\x05paths\x12(\n" +
-	"\x10max_inline_bytes\x18\x04 \x01(\x03R\x0emaxInlineBytes\"\xa0\x02\n" +
+	"\x10max_inline_bytes\x18\x04 \x01(\x03R\x0emaxInlineBytes\"\xd1\x02\n" +
 	"\tHeadEntry\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12-\n" +
 	"\x12changed_generation\x18\x02 \x01(\x04R\x11changedGeneration\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\tR\x06author\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\x128\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\x12/\n" +
+	"\x13required_generation\x18\x05 \x01(\x04R\x12requiredGeneration\x128\n" +
 	"\x06labels\x18\x0f \x03(\v2 .snapws.v1.HeadEntry.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

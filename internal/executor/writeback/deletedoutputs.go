@@ -1,12 +1,13 @@
 package writeback
 
 import (
+	"context"
 	"path"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
-// A file that upstream wrote to a regenerable path may be one that it moved there, and storage does not record that.
+// A file that upstream wrote to a regenerable path may be one that it moved there, which storage records only since format version 3.
 // This file decides what a merge does with such a file if the mount deleted its directory.
 
 // keepRewrittenDirectory drops the deletion of a regenerable directory in which upstream wrote a file, and reports whether it did.
@@ -34,6 +35,20 @@ func (m *merger) keepRewrittenDirectory(deletion manifest.Entry) bool {
 		}
 	}
 	return true
+}
+
+// checkDeletedOutputs follows mergeStructure. Each deleted file that upstream wrote as more than an output, such as the target of a move, conflicts.
+func (m *merger) checkDeletedOutputs(ctx context.Context) error {
+	head, err := m.readHead(ctx, m.deletedOutputs)
+	if err != nil {
+		return err
+	}
+	for path, entry := range head.entries {
+		if entry.requiredGeneration > m.getBaseGeneration(path) {
+			m.unresolved[path] = "moved or put upstream into a directory that was deleted here"
+		}
+	}
+	return nil
 }
 
 // upstreamSources describes the files, other than outputs, that upstream may have moved.

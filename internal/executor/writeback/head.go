@@ -21,11 +21,11 @@ const (
 
 // headEntry is a path as storage had it at readGeneration.
 type headEntry struct {
-	entry                             manifest.Entry
-	changedGeneration, readGeneration manifest.Generation
-	author                            string
-	labels                            map[string]string
-	replacedGeneration                manifest.Generation
+	entry                                  manifest.Entry
+	changedGeneration, readGeneration      manifest.Generation
+	author                                 string
+	labels                                 map[string]string
+	replacedGeneration, requiredGeneration manifest.Generation
 }
 
 // headReading is what a writer has learned about the head, from one or more responses.
@@ -75,6 +75,7 @@ func (h *headReading) add(response *pb.ReadEntriesResponse) error {
 		h.entries[entry.Path] = headEntry{
 			entry: entry, changedGeneration: manifest.Generation(message.GetChangedGeneration()), readGeneration: h.lastGeneration, author: message.GetAuthor(),
 			replacedGeneration: manifest.Generation(message.GetReplacedGeneration()), labels: message.GetLabels(),
+			requiredGeneration: manifest.Generation(message.GetRequiredGeneration()),
 		}
 	}
 	for _, inline := range response.GetInlineChunks() {

@@ -110,6 +110,8 @@ type merger struct {
 	isRecreated map[string]bool
 	// isOverridden has the regenerable paths that upstream changed, and that the mount deleted with their directory.
 	isOverridden map[string]bool
+	// deletedOutputs has the regenerable paths of upstream that resolveSurvivor deleted, for checkDeletedOutputs.
+	deletedOutputs []string
 	// upstreamSources is filled by mayBeUpstreamMove.
 	upstreamSources *upstreamSources
 	// unresolved gives the reason for each remaining conflict.
@@ -310,8 +312,10 @@ func (m *merger) resolveSurvivor(path, directory string) {
 				delete(m.entries, ancestor)
 			}
 		}
-	case choice == ours, m.isRegenerable(path) && !m.mayBeUpstreamMove(path):
+	case choice == ours:
 		m.entries[path] = manifest.Entry{Path: path}
+	case m.isRegenerable(path) && !m.mayBeUpstreamMove(path):
+		m.entries[path], m.deletedOutputs = manifest.Entry{Path: path}, append(m.deletedOutputs, path)
 	case m.isOverridden[path]:
 		m.unresolved[path] = "deleted here and changed upstream"
 	default:

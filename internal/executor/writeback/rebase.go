@@ -84,6 +84,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		}
 	}
 	m.mergeStructure()
+	if err := m.checkDeletedOutputs(ctx); err != nil {
+		return nil, err
+	}
 	m.undoDroppedMoves(omittedMoves)
 	if len(m.unresolved) > 0 {
 		advice := ""

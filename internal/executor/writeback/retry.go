@@ -212,7 +212,7 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		return nil, err
 	}
 	m.mergeStructure()
-	return m, nil
+	return m, m.checkDeletedOutputs(ctx)
 }
 
 // markHeadMoved converts the error of reading a head, which no pin protects once a newer one exists.

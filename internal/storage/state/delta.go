@@ -235,7 +235,11 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 		e.progress.RemovedDirectories = append(e.progress.RemovedDirectories, []byte(entry.Path))
 	}
 	e.resolveOverlap(old, entry, head, staged, false)
+	if e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_REGENERABLE && e.t.isActive(format.StateVersion3) {
+		e.record.RequiredGeneration = new(head.getRequiredGeneration())
+	}
 	e.writeRow(old, entry, head, false)
+	e.record.RequiredGeneration = nil
 	return head, nil
 }
 

@@ -43,6 +43,18 @@ func (r row) getContentGeneration() uint64 { return cmp.Or(r.GetContentGeneratio
 
 func (r row) isTimeOnly() bool { return r.GetContentGeneration() != 0 }
 
+// getRequiredGeneration returns pb.HeadEntry.RequiredGeneration.
+func (r row) getRequiredGeneration() uint64 {
+	switch kind := r.getKind(); {
+	case kind != manifest.File && kind != manifest.Symlink:
+		return 0
+	case r.RequiredGeneration != nil:
+		return *r.RequiredGeneration
+	default:
+		return r.getContentGeneration()
+	}
+}
+
 // readConcurrency prepares the editor for one batch of commit.
 func (e *editor) readConcurrency(commit *pb.Commit) error {
 	if !e.t.isActive(format.StateVersion2) {
@@ -245,10 +257,14 @@ func (e *editor) addOutputMark() {
 
 // newTimeRecord returns the time row, without its entry, that timeWriter puts above head.
 func newTimeRecord(head row, timeWriter uint64) *pb.RowRecord {
-	return &pb.RowRecord{
+	record := &pb.RowRecord{
 		Writer: head.GetWriter(), OtherGeneration: head.GetOtherGeneration(), ContentGeneration: head.getContentGeneration(),
 		TimeWriter: timeWriter, IsMergedCreation: head.GetIsMergedCreation(),
 	}
+	if head.RowRecord != nil {
+		record.RequiredGeneration = head.RequiredGeneration
+	}
+	return record
 }
 
 func setRowEntry(record *pb.RowRecord, entry manifest.Entry) {

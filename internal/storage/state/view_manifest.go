@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -83,6 +84,8 @@ func (v *View) ReadEntries(request *pb.ReadEntriesRequest) (_ *pb.ReadEntriesRes
 		response.Entries = append(response.Entries, &pb.HeadEntry{Entry: entry, ChangedGeneration: generation, Author: author, Labels: labels})
 		if version.getKind() == manifest.Directory {
 			response.Entries[len(response.Entries)-1].ReplacedGeneration = v.getSummary(workspace, string(path)).ReplacedGeneration
+		} else if v.getGlobal().FormatVersion >= format.StateVersion3 {
+			response.Entries[len(response.Entries)-1].RequiredGeneration = version.getRequiredGeneration()
 		}
 		response.InlineChunks = inline.appendChunks(response.InlineChunks, entry)
 	}
