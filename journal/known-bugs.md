@@ -5,58 +5,65 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ## Open
 
-### 1. [A file that an editor replaced and the run then moved is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
+### [A file that an editor replaced and the run then moved is deleted from the workspace](bugs/moves-under-path-rules-are-missed.md)
 
 - **Trigger:** With one concurrent commit and `build/` regenerable, or with `build/` excluded: `sort r > t; mv t r; mv r build/r`, where the new file keeps at most half of the old content, or `r` is created again (P1, X38).
   Also [`ln r s; sed -i 1d r; mv r build/r`](bugs/replaced-and-restored-moves-were-lost.md), where the link counts as the move. On the overlay backend, also a source and an output with one time in the base
   that are [written in place and exchanged](bugs/edited-file-hid-a-move.md), and the case in [conflicts.md](../docs/conflicts.md#moved-files).
 - **Cause:** The result has the same inodes, bytes and times as a build that deletes its input, whose output must be omitted.
 - **Why no fix:** It needs a record of each rename, which neither backend has.
-- **Test:** `TestReplacedAndMovedFileIsLost` in `test/knownbugs`, as an expected failure.
+- **Test:** `TestReplacedAndMovedFileIsLost` in `test/knownbugs` and `TestAmbiguousMoveIsLost` in `test/writeback`, as expected failures.
 
-### 2. [A merge deletes a file that another run moved into an output directory](bugs/merge-deleted-a-file-moved-into-outputs.md)
-
-- **Trigger:** One run moves a file to `pkg/build/` under a new name, edits it and commits. Another runs `rm -r pkg` and commits with `--merge`: exit 0 (P1).
-- **Cause:** Storage does not record which regenerable files were moved there.
-- **Suggested fix:** Record that in the entry. A conflict for every such file would refuse the deletion of a package that another run imports.
-- **Test:** `TestMergeDeletesAFileThatUpstreamMovedIntoOutputs` in `test/knownbugs`, as an expected failure.
-
-### 3. [Unsaved writes are lost, and the mount can only be discarded](bugs/full-disk-loses-writes-of-a-volume.md)
+### [Unsaved writes are lost, and the mount can only be discarded](bugs/full-disk-loses-writes-of-a-volume.md)
 
 - **Trigger:** Another program fills the executor's disk under an overlay mount that has a size limit, as each has by default. A limit on a higher Btrfs quota group acts the same.
 - **Cause:** The volume is an ext4 in a sparse file, which has accepted writes that it cannot store (M8). Nothing wrong is committed.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
-### 99. [A power loss undoes a write that `fdatasync` confirmed](bugs/fdatasync-after-copy-up-is-lost.md)
+### [A `put` of the content of a lost file is acknowledged and unreadable](bugs/put-of-lost-content-is-unreadable.md)
+
+- **Trigger:** `declare-lost` or the restore of a salvaged backup has lost a file. A `put` of a good copy, to any path of that workspace, exits 0, and its file cannot be read.
+- **Cause:** The executor omits the chunks that the base generation has, and the leader does not check that they are readable.
+- **Suggested fix:** Upload each chunk that has no readable copy.
+- **Test:** `TestPutOfLostContentIsUnreadable` in `test/backup`, as an expected failure.
+
+### [A power loss undoes a write that `fdatasync` confirmed](bugs/fdatasync-after-copy-up-is-lost.md)
 
 - **Trigger:** On an overlay, a run overwrites part of a base file for the first time, syncs it with `fdatasync`, `msync` or `O_DSYNC`, and the power fails within about 5 s. The file has its base content, and `commit` reports no error.
 - **Cause:** The link that ends a copy-up waits for ext4's next journal commit, and `fdatasync` of an overwrite commits no transaction (M9). A plain overlayfs does the same.
 - **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but made creating files 20 times slower, and the suites have not run with it.
 - **Test:** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
 
-### 4. [`unmount` drops the uncommitted deletion of a file that a replayed step created](bugs/unmount-drops-a-reverted-replay.md)
+### [`unmount` drops the uncommitted deletion of a file that a replayed step created](bugs/unmount-drops-a-reverted-replay.md)
 
 - **Trigger:** A rerun from the first run's generation replays the step that created a file, and deletes the file. `status` lists no change, `unmount` exits 0, and the head keeps the file.
 - **Cause:** The mount's base lacks the file, so the mount has no change there. Only a commit or rebase compares that path with the head (I6).
 - **Suggested fix:** Count such a path as a change in `status` and `unmount`. No fix was tried.
 - **Test:** `TestUnmountDropsARevertedReplay` in `test/writeback`, as an expected failure.
 
-### 6. [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
+### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
 - **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. `watch --after N` likewise follows the successor. An executor of an earlier release has no such ID.
 - **Cause:** The request has only a name and a number (P3, W3).
 - **Why no fix:** A caller that has read the successor sends the same request.
 - **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.
 
-### 33. [`put` overwrites a commit, and `watch` skips generations, after storage lost history](bugs/lost-generation-number-is-accepted.md)
+### [`put` overwrites a commit, and `watch` skips generations, after storage lost history](bugs/lost-generation-number-is-accepted.md)
 
 - **Trigger:** A caller has read generation N. `declare-lost` or a restore loses it, and a new commit gets that number. `put --base-generation N` and a new `watch --after N` take it for the one that was read, also with `--workspace-id`.
 - **Cause:** The request has only a workspace ID and a number, and a loss changes neither (P3, W3, W6).
 - **Suggested fix:** Return the fence index or the generation's digest with each read, and accept it in both commands. No fix was tried.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
-### 7. [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
+### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)
+
+- **Trigger:** A commit with a key or a precondition exits 76 and is not applied. `commit --to-fork`, or one with over 3 KiB of other preconditions, then exits 76 before the executor stores it. The next plain commit saves to the workspace under the first one's conditions. Also, `mounts` shows no `problem` for a request or result that only a client's record names.
+- **Cause:** `AdoptRequest` takes an empty record for that of an open request with conditions (C27). `mounts` adopts no records (C3).
+- **Suggested fix:** Compare the acknowledgement IDs of the empty record and the open request. No fix was tried.
+- **Test:** `TestRequestRecordIsMissed` in `test/writeback`, as expected failures.
+
+### [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
   Under any leader, a rebase unpins its mount's commits, a replaced directory does not refuse later commits below it, and `declare-lost` refuses no earlier mount.
@@ -66,138 +73,145 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A leader of this build refuses the wrong commits. A follower must apply what an earlier leader appends, and version 1 has no record for the rest.
 - **Test:** `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs`, as an expected failure.
 
-### 8. [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
+### [A running overlay mount reads wrong bytes](bugs/running-mount-reads-a-damaged-cache.md)
 
 - **Trigger:** Overwrite a segment under a complete overlay mount, and read the file (P2). `mounts` reports that and `commit` refuses, unless the damage changed no timestamp, or was repaired with its modification time.
 - **Cause:** The kernel reads segments directly, and verifies nothing.
 - **Why no fix:** Only the kernel could verify a complete mount's reads, and fs-verity cannot cover a growing segment. The immutable flag also keeps the cache from being deleted.
 - **Test:** `TestRunningMountReadsADamagedSegment` in `test/knownbugs`, as an expected failure.
 
-### 9. [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
+### [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
 - **Trigger:** After a power loss, the run appends to a torn file, or runs `touch -m` or `touch -r` on it, before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
 - **Cause:** Any write counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
 - **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the append.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
 
-### 10. [A stale build output looks current](bugs/stale-outputs-look-current.md)
+### [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
 - **Trigger:** A script's undeclared output is committed beside another run's change of its input.
 - **Cause:** An undeclared output looks exactly like a source.
 - **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
 
-### 12. [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
+### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
 - **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin. Only an equal file links the two (Q5).
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
 - **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
 
-### 13. [A purge cannot reach a workspace long after its retention has ended](bugs/expired-workspace-cannot-be-purged.md)
+### [A purge cannot reach a workspace long after its retention has ended](bugs/expired-workspace-cannot-be-purged.md)
 
 - **Trigger:** `delete WS --purge` is `not_found` from 7 days, or one more retention, after the retention has ended. For a workspace that shared a pack or predates format version 2, it is at once. Executors' caches can still have the content.
 - **Cause:** Storage has erased the ID by which executors know the content.
 - **Why no fix:** A permanent tombstone would grow the state with every fork that has a TTL. For the other workspaces, a tombstone cannot name the forks that have the content.
 - **Test:** `TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded` in `internal/storage/state`, as an expected failure.
 
-### 34. [A purge cannot reach a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md)
+### [A purge cannot reach a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md)
 
 - **Trigger:** `declare-lost` loses a workspace's creation. `delete WS --purge` is `not_found`, and executors' caches can still have the content.
 - **Cause:** Storage has no record of the ID by which executors know the content (Q4).
 - **Why no fix:** Erasing every unknown workspace at a fence could erase the last copy of a file. A purge by a name that executors have cached was not tried.
 - **Test:** `TestWorkspaceWhoseCreationWasLostCannotBePurged` in `test/purge`, as an expected failure.
 
-### 14. [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
+### [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
 - **Cause:** A read of the log does not use up the key (C21).
 - **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
 
-### 15. [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
+### [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
 - **Trigger:** A caller's source or target path leads through a bind mount of a subdirectory of a copy or of another executor's overlay. Or it leads through another executor's mount whose root has no mark: one of an earlier release, a copy without extended attributes, or one whose executor lacks `CAP_SYS_ADMIN` and whose run removed the mark.
 - **Cause:** An executor recognizes a mount by an extended attribute of its root, which such a path does not reach (T4).
 - **Suggested fix:** Resolve bind mounts through the caller's mount table.
 - **Test:** `TestImportFollowsALinkInABindMountOfASubdirectory` in `test/knownbugs`, as an expected failure.
 
-### 16. [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
+### [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
 - **Trigger:** Both have one user, and the first opens the new path before it is hidden, or a second executor of the machine makes it. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
 - **Cause:** A helper inside the run covers each later path, and the run can be faster or stop it (Z3).
 - **Why no fix:** Callers choose those paths, and no permission separates the processes of one user. Only a root file system from an allowlist ends the race, which was not tried.
 - **Test:** `TestRunReadsALaterCopyOfASecondExecutor` in `test/knownbugs`, as an expected failure.
 
-### 17. [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
+### [A run works in the host's directory in place of its snapshot](bugs/run-reaches-a-replaced-path.md)
 
 - **Trigger:** During `run --at PATH`, remove `PATH` on the host and create it again, replace a link in it, or mount over a parent. The command reads and writes the host's directory, and the run exits 1 (A15).
 - **Cause:** The snapshot is bound over the host's directory entry, and the kernel detaches it when that is removed.
 - **Why no fix:** Only a private tmpfs over every ancestor makes the path independent of the host, and files that the command creates in those, such as `/tmp`, would vanish with it.
 - **Test:** `TestRunReadsTheHostsDirectoryAfterItsPathIsReplaced` in `test/knownbugs`, as an expected failure.
 
-### 18. [After a reboot, an overlay mount is an empty directory for root](bugs/unrecovered-mount-is-empty.md)
+### [After a reboot, an overlay mount is an empty directory for root](bugs/unrecovered-mount-is-empty.md)
 
 - **Trigger:** Its executor has not started yet, or cannot cover the target of a mount that it has not recovered.
 - **Cause:** The mount point is a plain directory (P2). Its mode denies other users, and the executor covers it at its start, unless it is itself a mount point or on a full disk.
 - **Why no fix:** No mode binds root, and the kernel mounts a directory only on a directory.
 - **Test:** `TestMountIsEmptyBeforeTheExecutorStarts` in `test/knownbugs`, as an expected failure.
 
-### 19. [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
+### [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
 
 - **Trigger:** The executor is not root and the process is another user's, or a reader is in a bind mount that was detached.
 - **Cause:** Neither user is visible to the executor in `/proc` (M22).
 - **Why no fix:** None is known without privilege. For the second case, a scan of all processes worked, but took 135 to 189 ms of processor time for each unmount.
 - **Test:** `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs`, as an expected failure.
 
-### 20. [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
+### [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
 - **Cause:** The mapping refers to the lower file, and overlayfs does not move it at the copy-up. Commits save the new bytes.
 - **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
-### 23. [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
+### [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
 - **Cause:** Only a stopping executor records that a shared file system was flushed. `clearOldError` runs at most once in 10 s for a device.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
 
-### 25. [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
+### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
 - **Cause:** The kernel keeps a thread until FUSE answers it.
 - **Suggested fix:** Read sources in a child process.
 - **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
-### 37. [A `KeyboardInterrupt` leaves a mount that no exception names](bugs/keyboard-interrupt-leaves-a-mount.md)
+### [A `KeyboardInterrupt` leaves a mount that no exception names](bugs/keyboard-interrupt-leaves-a-mount.md)
 
 - **Trigger:** The signal arrives while Python's blocking client runs its own code, and is not waiting: 6 of 222 interrupts at random times. The mount's TTL ends it.
 - **Cause:** `_run_shielded` catches an interrupt only at its `yield`. One in the loops of `run_blocking` or `execute` abandons the generator.
 - **Suggested fix:** Throw the interrupt into the generator. No fix was tried.
 - **Test:** `test_keyboard_interrupt_names_or_removes_the_mount` in `clients/python/tests/test_known_bugs.py`, as an expected failure.
 
-### 26. [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
+### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
 - **Cause:** The mount's directory is the run's mount point, and `run` holds it open.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
-### 30. [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
+### [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
 
 - **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
 - **Cause:** Earlier releases record a clean reboot and a power loss alike. It came with [the stricter check](bugs/torn-uncommitted-edit-is-committed.md).
 - **Suggested fix:** None: accepting those files would also commit torn ones.
 - **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
 
-### 99. [An executor does not start while its device server is paused](bugs/paused-device-server-blocks-a-restart.md)
+### [An executor does not start while its device server is paused](bugs/paused-device-server-blocks-a-restart.md)
 
 - **Trigger:** The executor restarts while the server is stopped. It exits 1 after 20 s. Nothing is lost.
 - **Cause:** The start needs the server's handshake, which hands over the incomplete segments.
 - **Suggested fix:** Adopt segments into an open cache, and defer the recovery of incomplete mounts until then. No fix was tried.
 - **Test:** `TestPausedDeviceServerBlocksAnExecutorRestart` in `test/ondemand`, as an expected failure.
+
+### [`backup verify` fails although no retained file is lost](bugs/lost-part-outlives-every-retained-file.md)
+
+- **Trigger:** After the restore of a salvaged backup, a fork deletes the lost file, and its source is deleted. New backups still have `lost_packs`.
+- **Cause:** The fork pins a whole generation of its hidden base, so collection keeps the lost part.
+- **Suggested fix:** Collect the rows of a hidden base that no retained generation of a fork shows. No fix was tried.
+- **Test:** `TestLostPartOutlivesEveryRetainedFile` in `test/backup`, as an expected failure.
 
 ## Limits of fixes
 
@@ -211,8 +225,6 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template. YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only as text. `1` and `true`, or `0.0` and `-0.0`, count as different keys.
 - A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
 - A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
-- If an open request has conditions, an unstored `--to-fork` or over 3 KiB of other preconditions [does not refuse the next plain commit](bugs/open-request-hid-unknown-conditions.md), which has only the first request's conditions.
-- `mounts` shows [no `problem` for a revoked acknowledgement](bugs/unmount-ignored-a-revocation.md) or an unstored request until another call on the mount has adopted its record.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - A cluster that an earlier release restored from a salvaged backup [has no record of the loss](bugs/restore-forgot-a-salvaged-loss.md), so its backups pass `backup verify`.
 - In a precondition, an existing name with only a class, alternatives or an escape, such as `[id]`, [is literal](bugs/file-named-like-a-wildcard-disabled-a-glob.md), and no glob.
