@@ -138,6 +138,7 @@ func (g *FlushGroup) listFlushers() []*Flusher {
 
 // Close syncs the shared file systems, records the result for each mount, and closes each Flusher.
 func (g *FlushGroup) Close() {
+	waitForNewerChangeTime(time.Now().UnixNano(), false) // A stamp covers only smaller ctimes, and changes in one clock tick share theirs.
 	for _, f := range g.listFlushers() {
 		if !f.config.OwnsFileSystem {
 			f.stampShutdown()
