@@ -77,3 +77,43 @@ func TestRevertedReplayIsNotDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestRevertedReplayIsAnUncommittedChange(t *testing.T) {
+	tests := map[string]struct {
+		step, reversal string
+		expected       client.Change
+	}{
+		"created file": {"echo 1 > marker", "rm marker", client.Change{Path: "marker", Kind: client.Deleted}},
+		"edited file":  {"echo busy > state", "echo idle > state; touch -d @1000000000 state", client.Change{Path: "state", Kind: client.Modified}},
+		"deleted file": {"rm state", "echo idle > state", client.Change{Path: "state", Kind: client.Added}},
+	}
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, test := range tests {
+			t.Run(name, func(t *testing.T) {
+				w, step := newWorkspace(t, cluster, "echo idle > state"), client.CommitOptions{RequestID: "step"}
+				original, rerun := w.mount(0, test.step), w.mount(1, test.step)
+				original.commit(step)
+				require.True(t, rerun.commit(step).Replayed)
+				require.Equal(t, []client.Change{test.expected}, rerun.execute(test.reversal).listChanges())
+				requireCode(t, rerun.client.Unmount(t.Context(), rerun.Path, client.UnmountOptions{}), client.ErrUncommittedChanges)
+
+				original.execute(test.reversal).commit(plain)
+				rerun.commit(plain)
+				require.Empty(t, rerun.listChanges())
+				rerun.unmount()
+			})
+		}
+	})
+}
+
+func TestDrainCheckpointsARevertedReplay(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	w, step := newWorkspace(t, cluster, "echo 1 > other"), client.CommitOptions{RequestID: "step"}
+	original, rerun := w.mount(0, "echo 1 > marker"), w.mount(0, "echo 1 > marker")
+	original.commit(step)
+	require.True(t, rerun.commit(step).Replayed)
+	result, err := rerun.execute("rm marker").client.DrainWithCheckpoints(t.Context(), client.CheckpointOptions{})
+	require.NoError(t, err)
+	require.Len(t, result.Checkpoints, 1)
+}

@@ -65,14 +65,14 @@ func (l *CommitState) AddCaptureOptions(options snapshot.CaptureOptions) snapsho
 	return options
 }
 
-// ListChanges returns what a commit of capture would save and skip.
+// ListChanges returns the reverted replays and what a commit of capture would save, and then what it would skip.
 func (l *CommitState) ListChanges(ctx context.Context, capture *snapshot.Capture) ([]*pb.PathChange, []*pb.SkippedPath, error) {
 	changes, skipped, err := l.findSavableChanges(ctx, capture)
 	if err != nil {
 		return nil, nil, err
 	}
+	messages := l.describeRevertedReplays(capture, changes)
 	changes, skipped = l.removeSkippedReplays(changes, skipped)
-	messages := make([]*pb.PathChange, 0, len(changes))
 	for change := range changes.all() {
 		messages = append(messages, manifest.NewPathChange([]byte(change.after.Path), change.before.Exists(), change.after.Exists()))
 	}

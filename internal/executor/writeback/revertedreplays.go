@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -21,6 +22,17 @@ func (l *CommitState) listRevertedReplays(capture *snapshot.Capture, undonePaths
 		return uint64(l.getBaseGeneration(path)) >= l.state.GetSuperseding().GetResponse().GetGeneration() ||
 			!capture.Tree.Get(path).HasSameContent(l.savedTree.Get(path)) || l.isRegenerableIn(path, capture.Tree)
 	})
+}
+
+// describeRevertedReplays returns the reverted replays as changes from the replayed content.
+// It does not read the head, because status and unmount must work without storage.
+func (l *CommitState) describeRevertedReplays(capture *snapshot.Capture, changes changeList) (messages []*pb.PathChange) {
+	for _, path := range l.listRevertedReplays(capture, l.listUndonePaths(capture, changes)) {
+		exists := capture.Tree.Get(path).Exists()
+		isAdded := exists && l.isSkippableReplay(manifest.Entry{Path: path})
+		messages = append(messages, manifest.NewPathChange([]byte(path), !isAdded, exists))
+	}
+	return messages
 }
 
 // checkRevertedReplays returns a conflict for the reverted replays among undonePaths.

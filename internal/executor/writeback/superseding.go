@@ -205,13 +205,17 @@ func (l *CommitState) splitReplayedChanges(changes changeList) (others, replayed
 			continue
 		}
 		replayed = append(replayed, listed)
-		_, isSkippable := slices.BinarySearchFunc(outcome.GetSkippableDigests(), []byte(computeChangeDigest(c.after)), slices.Compare)
 		isNeeded := isBelowAny(path, isRemovedByOther) || c.group != nil && isOtherGroup[c.group.GetKey()]
-		if mixedPath == "" && (!isSkippable || isNeeded) {
+		if mixedPath == "" && (!l.isSkippableReplay(c.after) || isNeeded) {
 			mixedPath = path
 		}
 	}
 	return others, replayed, mixedPath
+}
+
+func (l *CommitState) isSkippableReplay(entry manifest.Entry) bool {
+	_, found := slices.BinarySearchFunc(l.state.GetSuperseding().GetSkippableDigests(), []byte(computeChangeDigest(entry)), slices.Compare)
+	return found
 }
 
 func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeList) []*pb.SkippedPath {

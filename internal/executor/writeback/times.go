@@ -64,7 +64,8 @@ func (l *CommitState) AddTouches(ctx context.Context, changes []*pb.PathChange, 
 		changes = append(changes, &pb.PathChange{Path: []byte(entry.Path), Kind: manifest.TouchedKind})
 	}
 	slices.SortStableFunc(changes, func(a, b *pb.PathChange) int { return slices.Compare(a.GetPath(), b.GetPath()) })
-	return changes
+	// A reverted replay can also be a touch.
+	return slices.CompactFunc(changes, func(a, b *pb.PathChange) bool { return slices.Equal(a.GetPath(), b.GetPath()) })
 }
 
 func (c *commit) skipTouches(touches []manifest.Entry, reason string) {
