@@ -34,6 +34,31 @@ func TestUserUnderAnotherPathKeepsMountBusy(t *testing.T) {
 	})
 }
 
+func TestUserOfADetachedBindMountKeepsMountBusy(t *testing.T) {
+	requireRoot(t)
+	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
+		for _, script := range []string{
+			"mount --bind $TARGET $OTHER; cd $OTHER",
+			"mount --bind $TARGET $OTHER; cd $OTHER/d",
+			"mount --bind $TARGET $OTHER; exec 3<$OTHER/d/base",
+			"mount --bind $TARGET $OTHER; touch $OTHER/new; exec 3<$OTHER/new",
+			"mount --bind $TARGET/d $OTHER; cd $OTHER",
+			"mount --bind $TARGET/d $OTHER; exec 3<$OTHER/base",
+		} {
+			base := f.createBase("mkdir d; echo 1 > d/base")
+			mount := f.mount(base)
+			command := newScriptCommand("/", script+"; umount --lazy $OTHER; echo; cat")
+			command.Env = append(os.Environ(), "TARGET="+mount.Target, "OTHER="+f.createSource(""))
+			stop := f.startProcess(command)
+			f.requireCode(mount.Unmount(f.Context(), nil), apierror.Busy)
+			f.requireCode(f.replace(mount, base, nil), apierror.Busy)
+			require.NoError(f, f.mount(base).Unmount(f.Context(), nil), "another mount of the same base is unused")
+			require.NoError(f, stop())
+			require.NoError(f, mount.Unmount(f.Context(), nil))
+		}
+	})
+}
+
 func TestUserOfAnEqualNameDoesNotKeepMountBusy(t *testing.T) {
 	forEachVariant(t, []string{variantOverlay, variantCopy}, func(f *fixture) {
 		mount := f.mount(f.createBase("mkdir d"))

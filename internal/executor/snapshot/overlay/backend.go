@@ -300,7 +300,7 @@ func (b *Backend) RemoveUnrecovered(keep func(id.Mount) bool) error {
 			continue
 		}
 		inherited, isMounted := b.inherited[mountID]
-		if b.mayHaveChanges(mountID) || isMounted && checkUnused(inherited.path, inherited.device) != nil {
+		if b.mayHaveChanges(mountID) || isMounted && checkUnused(inherited.path, inherited.device, -1) != nil {
 			slog.Warn("keeping an unknown mount, which is in use or holds changes", "mount", mountID, "path", inherited.path, "upper", b.getUpperPath(mountID))
 		} else {
 			errs = append(errs, b.Discard(mountID, inherited.path))

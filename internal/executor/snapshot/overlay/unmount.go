@@ -38,7 +38,7 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 		return err
 	}
 	path := m.target.GetCurrentPath()
-	if err := snapshot.RetryWhileBusy(ctx, func() error { return checkUnused(path, m.device) }); err != nil {
+	if err := snapshot.RetryWhileBusy(ctx, func() error { return checkUnused(path, m.device, m.pin) }); err != nil {
 		return err
 	}
 	// Undoing a freeze is slow, so first check that the unmount is likely to succeed.
@@ -65,8 +65,8 @@ func (m *mount) end(ctx context.Context, filter snapshot.CaptureFilter, check fu
 	return nil
 }
 
-// checkUnused returns busy while a process or sandbox uses the mount of device at path.
-func checkUnused(path string, device uint64) error {
+// checkUnused returns busy while a process or sandbox uses the mount of device at path. pin is the mount's pin, or -1.
+func checkUnused(path string, device uint64, pin int) error {
 	root, ok := openDevice(path, device)
 	if !ok {
 		return usage.CheckDetached(device, path)
@@ -76,6 +76,17 @@ func checkUnused(path string, device uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := checkMountUsers(path, device); err != nil {
+		return err
+	}
+	if err := usage.CheckUnlistedMounts(device, pin, path); err != nil {
+		return err
+	}
+	return checkMountUsers(path, device) // A process may have entered during the scan.
+}
+
+// checkMountUsers returns busy if umount(2) would refuse the mount of device at path.
+func checkMountUsers(path string, device uint64) error {
 	target, err := snapshot.OpenTarget(path, snapshot.Credentials{}, false)
 	if err != nil {
 		return err

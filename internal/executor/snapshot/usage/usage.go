@@ -92,6 +92,9 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 					if p.isSelf && r.path == path { // The backend itself holds the directory open.
 						return false
 					}
+					if !p.isSelf && r.isInDetachedBindMount(n, parent, path) {
+						return true
+					}
 					return index == 0 && isWithin(r.path, path) || isNameUnique && strings.Contains(r.path, name) || r.isBelowDirectory(parent, name)
 				}) {
 					return apierror.New(apierror.Busy, "%q is in use by %s", path, p)

@@ -3,10 +3,13 @@ package usage
 import (
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/assert"
@@ -119,10 +122,56 @@ func createSegment(t *testing.T, mode int) (key int) {
 func TestStateIsSharedUnlessOthersCanWriteIt(t *testing.T) {
 	for mode, isShared := range map[int]bool{0o600: true, 0o666: false} {
 		key := createSegment(t, mode)
-		openScanState(key).devices.add(1<<31, device{0, 7})
-		_, isFound := openScanState(key).devices.get(1 << 31)
+		openSharedState[scanState](key).devices.add(1<<31, device{0, 7})
+		_, isFound := openSharedState[scanState](key).devices.get(1 << 31)
 		require.Equal(t, isShared, isFound, "mode %o", mode)
 	}
+}
+
+func TestProcessScansAreSharedOnlyWithEqualVisibility(t *testing.T) {
+	key := createSegment(t, 0o600)
+	openProcessScanState(key, 1).started.Store(7)
+	require.EqualValues(t, 7, openProcessScanState(key, 1).started.Load())
+	require.Zero(t, openProcessScanState(key, 3).started.Load())
+}
+
+func TestPinIsExemptInAnotherProcess(t *testing.T) {
+	root, path := mountMany(t, 1)
+	pin, err := unix.OpenTree(root, "", unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_EMPTY_PATH)
+	require.NoError(t, err)
+	child := exec.CommandContext(t.Context(), "sleep", "infinity")
+	child.ExtraFiles = []*os.File{os.NewFile(uintptr(pin), "pin")}
+	defer child.ExtraFiles[0].Close()
+	target := getRootDevice(t, root)
+	require.True(t, new(processScanState).isOnlyUser(target))
+	require.NoError(t, child.Start())
+	t.Cleanup(func() { _ = child.Wait() }) // The end of the context kills it.
+	deviceNumber := unix.Mkdev(uint32(target.major), uint32(target.minor))
+	require.NoError(t, CheckUnlistedMounts(deviceNumber, pin, path))
+	require.True(t, apierror.HasCode(CheckUnlistedMounts(deviceNumber, -1, path), apierror.Busy))
+}
+
+func TestOnlyABlockedProcessIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pid = "-1"
+		expected, resumed, callCount := map[usedMount]bool{{id: 1}: true}, make(chan struct{}), 0
+		readMounts := func(_ string, reportProgress func()) map[usedMount]bool {
+			callCount++
+			<-resumed
+			for range 2 * maxBlockedPollCount {
+				time.Sleep(blockedPollInterval)
+				reportProgress()
+			}
+			return expected
+		}
+		require.Nil(t, readUsedMountsUnlessBlocked(pid, readMounts))
+		require.Nil(t, readUsedMountsUnlessBlocked(pid, readMounts))
+		close(resumed)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Equal(t, 1, callCount)
+		require.Equal(t, expected, readUsedMountsUnlessBlocked(pid, readMounts))
+	})
 }
 
 func TestDeviceCacheKeepsTheNewestMountsOfABucket(t *testing.T) {
@@ -152,4 +201,12 @@ func BenchmarkScan(b *testing.B) {
 			}
 		})
 	}
+}
+
+func BenchmarkProcessScan(b *testing.B) {
+	state := new(processScanState)
+	for b.Loop() {
+		require.NoError(b, state.scanProcesses())
+	}
+	b.ReportMetric(float64(len(listProcessIDs())), "processes")
 }

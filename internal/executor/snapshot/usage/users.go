@@ -120,20 +120,49 @@ func ListMappedNames() map[string][]uint64 {
 func (r *reference) isBelowDirectory(parent int, name string) bool {
 	names := strings.Split(r.path, "/")
 	for index := range names {
-		if names[index] != name {
-			continue
-		}
-		how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-		descriptor, err := unix.Openat2(parent, strings.Join(names[index:], "/"), &how)
-		if err != nil {
-			continue
-		}
-		own, err := statInode(descriptor, "")
-		unix.Close(descriptor)
-		// On Btrfs a mapping has the device number of the file system, and stat(2) that of the subvolume.
-		if err == nil && own.number == r.getInode().number && (r.link == "" || own.device == r.inode.device) {
+		if names[index] == name && r.isFileAt(parent, strings.Join(names[index:], "/")) {
 			return true
 		}
 	}
 	return false
+}
+
+// isFileAt reports whether r is the file at relativePath below parent.
+func (r *reference) isFileAt(parent int, relativePath string) bool {
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW | unix.O_CLOEXEC, Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
+	descriptor, err := unix.Openat2(parent, relativePath, &how)
+	if err != nil {
+		return false
+	}
+	own, err := statInode(descriptor, "")
+	unix.Close(descriptor)
+	// On Btrfs a mapping has the device number of the file system, and stat(2) that of the subvolume.
+	return err == nil && own.number == r.getInode().number && (r.link == "" || own.device == r.inode.device)
+}
+
+// isInDetachedBindMount reports whether r is within the directory at path in parent, through a bind mount that n lacks. r.path starts at that mount's root.
+func (r *reference) isInDetachedBindMount(n *namespace, parent int, path string) bool {
+	if r.isFileAt(parent, filepath.Base(path)+r.path) {
+		return true
+	}
+	// If the mount's root is a subdirectory, only a file handle gives the whole path. Opening one needs CAP_DAC_READ_SEARCH.
+	handle, mountID, err := unix.NameToHandleAt(unix.AT_FDCWD, r.link, unix.AT_SYMLINK_FOLLOW)
+	if err != nil || n.mounts[mountID] != nil {
+		return false
+	}
+	fileSystem, err := unix.Openat(parent, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fileSystem)
+	if own, err := statInode(fileSystem, ""); err != nil || own.device != r.getInode().device {
+		return false
+	}
+	descriptor, err := unix.OpenByHandleAt(fileSystem, handle, unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	resolvedPath, err := os.Readlink("/proc/thread-self/fd/" + strconv.Itoa(descriptor))
+	return err == nil && isWithin(resolvedPath, path)
 }
