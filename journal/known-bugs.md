@@ -35,13 +35,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but made creating files 20 times slower, and the suites have not run with it.
 - **Test:** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
 
-### [`unmount` drops the uncommitted deletion of a file that a replayed step created](bugs/unmount-drops-a-reverted-replay.md)
-
-- **Trigger:** A rerun from the first run's generation replays the step that created a file, and deletes the file. `status` lists no change, `unmount` exits 0, and the head keeps the file.
-- **Cause:** The mount's base lacks the file, so the mount has no change there. Only a commit or rebase compares that path with the head (I6).
-- **Suggested fix:** Count such a path as a change in `status` and `unmount`. No fix was tried.
-- **Test:** `TestUnmountDropsARevertedReplay` in `test/writeback`, as an expected failure.
-
 ### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
 - **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. `watch --after N` likewise follows the successor. An executor of an earlier release has no such ID.
@@ -152,10 +145,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [`unmount` or `rebase` ends a mount that is in use](bugs/unmount-misses-users.md)
 
-- **Trigger:** The executor is not root and the process is another user's, or a reader is in a bind mount that was detached.
-- **Cause:** Neither user is visible to the executor in `/proc` (M22).
-- **Why no fix:** None is known without privilege. For the second case, a scan of all processes worked, but took 135 to 189 ms of processor time for each unmount.
-- **Test:** `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs`, as an expected failure.
+- **Trigger:** The executor is not root and the process is another user's, or is in a detached bind mount of a copy's subdirectory.
+- **Cause:** `/proc` hides the first process, and shows only a part of the second's path (M22).
+- **Why no fix:** None is known without privilege. For the second case, comparing every inode of the copy was not tried.
+- **Test:** `TestUnprivilegedCheckMissesAnotherUsersProcess` in `internal/executor/snapshot/usage`, as an expected failure.
 
 ### [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 

@@ -9,5 +9,5 @@
   A commit that replays a later step is exempt, since the first run saved that deletion. It also no longer keeps the other replayed changes from being skipped.
 - **Rejected:** Saving the deletion. Release 9f07e9e tells a command to undo a replayed step, which gives the same bytes, and saving that would delete the first run's work.
 - **Cost:** Such a commit makes up to two reads. A command that undoes a replayed step on a mount from before the first commit gets a conflict, which `run --retries` resolves.
-- **Not covered:** `status` does not list such a path, and [`unmount` does not refuse for it](unmount-drops-a-reverted-replay.md). A checkpoint does not record it as a change; for a deleted file, the resumed mount's commit was a conflict too.
+- **Not covered:** `status` and `unmount` got [a fix of their own](unmount-drops-a-reverted-replay.md). A checkpoint does not record such a path as a change; for a deleted file, the resumed mount's commit was a conflict too.
 - **Test:** `TestRevertedReplayIsNotDropped` in `test/writeback`.

@@ -16,11 +16,18 @@ A writer from before an executor's restart was missed too. That ended when mount
 **Cost.** Listing the threads added 0.11 s to a check of 0.4 s, with 8,600 threads on 32 cores at a load of 500. An overlay that has only one mount still skips it.
 A read-only bind mount now keeps a mount busy even without a process inside.
 
-**Not covered.** Without root, other users' processes. A reader in a bind mount that was detached while the overlay itself is in place.
+**Detached bind mounts.** The kernel lists no detached mount, so only its users show it. Each unmount of an overlay compares the device of every thread's directories and descriptors.
+A first attempt ran one scan for each unmount: 135 to 189 ms of processor time with 1,170 processes, or about 18 cores at 111 runs a second.
+Executors with the same PID namespace, user namespace and credentials now share each scan, [as they do the listing of mounts](../unmount.md). It records each device's only user.
+If that is not the executor, a scan of its own names the process, and exempts the executor's detached clone by its mount ID.
+The scan reads no mappings and passes `AT_STATX_DONT_SYNC`. It skips a process on which a call blocks for 1 s all the same.
+A copy had the same gap. There a link's path is looked up below the copy's root, and its file handle gives the whole path if a subdirectory was bound.
 
-**Failed attempt.** The kernel lists no detached mount, so only its users show it. Comparing the device of every thread's directories and descriptors at each unmount passed the test below.
-It took 148 to 248 ms, and 135 to 189 ms of processor time, against 0.3 to 0.6 ms for the listing of mounts (five runs; 1,170 processes with 4,500 threads on 32 cores at a load of 100).
-It was not kept: at 111 runs a second that is about 18 cores on such a machine, and it grows with each executor there. Scans of that kind for each unmount [have collapsed a machine before](../unmount.md).
-A scan that all executors share was not tried. It would have to tell a reader from the detached clone that each executor holds of its own mounts, and to cover all their PID namespaces.
+**Cost of the scan.** It takes 32 to 35 ms on four threads, and 64 to 69 ms of processor time (`BenchmarkProcessScan`, three runs; 810 processes with 2,200 threads on 32 cores at a load of 55).
+An overlay's unmount or rebase waits for the scan in progress, a pause of up to 50 ms, and the next scan. Shared scans overlap only if one takes over 2 s. It was not measured with 1,000 executors.
 
-**Tests.** `internal/executor/snapshot/backends/users_test.go`. `TestUnmountMissesAReaderInADetachedMount` in `test/knownbugs` shows the open case, as an expected failure.
+**Not covered.** Without root: other users' processes, and a detached bind mount of a copy's subdirectory.
+In a detached bind mount: a process that has only a mapping or a deleted file of a copy, and one that the scan skips as blocked.
+
+**Tests.** `internal/executor/snapshot/backends/users_test.go` and `test/knownbugs/detachedreader_test.go`.
+`TestUnprivilegedCheckMissesAnotherUsersProcess` in `internal/executor/snapshot/usage` shows the first open case, as an expected failure.
