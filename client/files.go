@@ -50,6 +50,8 @@ type Listing struct {
 	Entries    []FileInfo `json:"entries"`
 	// WorkspaceID identifies the workspace of Generation among those that had its name.
 	WorkspaceID string `json:"workspace_id"`
+	// GenerationID identifies Generation among those that had its number.
+	GenerationID string `json:"generation_id"`
 }
 
 // ListFiles returns the entries of the directory at path ("" for the root) in path order, or the one entry of a file or symbolic link.
@@ -58,7 +60,7 @@ func (c *Client) ListFiles(ctx context.Context, workspace, path string, options 
 	request := &pb.ListFilesRequest{Workspace: workspace, Generation: options.Generation, Path: []byte(path), Recursive: options.Recursive}
 	if err := receiveStream(ctx, c, c.service.ListFiles, request, func(page *pb.ListFilesResponse) bool {
 		listing.Generation, listing.Entries = page.GetGeneration(), append(listing.Entries, convertAll(page.GetEntries(), convertFileInfo)...)
-		listing.WorkspaceID = hex.EncodeToString(page.GetWorkspaceId())
+		listing.WorkspaceID, listing.GenerationID = hex.EncodeToString(page.GetWorkspaceId()), hex.EncodeToString(page.GetGenerationId())
 		return true
 	}); err != nil {
 		return Listing{}, err
@@ -83,6 +85,8 @@ type ReadResult struct {
 	FileSize int64 `json:"file_size"`
 	// WorkspaceID identifies the workspace of Generation among those that had its name.
 	WorkspaceID string `json:"workspace_id"`
+	// GenerationID identifies Generation among those that had its number.
+	GenerationID string `json:"generation_id"`
 }
 
 // ReadFile writes a file, or a range of it, to output. It follows no symbolic link. After an error output may have a prefix of the bytes.
@@ -90,7 +94,10 @@ func (c *Client) ReadFile(ctx context.Context, workspace, path string, output io
 	var result ReadResult
 	request := &pb.ReadFileRequest{Workspace: workspace, Generation: options.Generation, Path: []byte(path), Offset: options.Offset, Length: options.Length}
 	err := copyStream(ctx, c, c.service.ReadFile, request, output, func(message *pb.ReadFileResponse) []byte {
-		result = ReadResult{message.GetGeneration(), result.Size + int64(len(message.GetData())), message.GetFileSize(), hex.EncodeToString(message.GetWorkspaceId())}
+		result = ReadResult{
+			message.GetGeneration(), result.Size + int64(len(message.GetData())), message.GetFileSize(),
+			hex.EncodeToString(message.GetWorkspaceId()), hex.EncodeToString(message.GetGenerationId()),
+		}
 		return message.GetData()
 	})
 	return result, err
@@ -112,6 +119,17 @@ type PutOptions struct {
 	Message, Author, RequestID string
 	// WorkspaceID is that of the result that gave BaseGeneration. If it is set and another workspace has the name, the error is ErrNotFound.
 	WorkspaceID string
+	// GenerationID is from the same result. If it is set and another commit has the number BaseGeneration, as after a restore, the error is ErrBaseExpired.
+	GenerationID string
+}
+
+// parseGenerationID leaves the check of the length to the executor.
+func parseGenerationID(text string) ([]byte, error) {
+	generationID, err := hex.DecodeString(text)
+	if err != nil {
+		return nil, newError(ErrInvalidArgument, "generation ID is %q, expected pairs of hexadecimal digits", text)
+	}
+	return generationID, nil
 }
 
 // Put commits content as the file at path. It creates missing directories, and keeps the mode of an existing file.
@@ -120,12 +138,16 @@ func (c *Client) Put(ctx context.Context, workspace, path string, content io.Rea
 	if err != nil {
 		return CommitResult{}, err
 	}
+	generationID, err := parseGenerationID(options.GenerationID)
+	if err != nil {
+		return CommitResult{}, err
+	}
 	if options.Delete {
 		content = nil
 	}
 	response, err := upload(ctx, c, c.service.Put, content, &pb.UploadRequest{Request: &pb.UploadRequest_Put{Put: &pb.PutRequest{
 		Workspace: workspace, Path: []byte(path), BaseGeneration: options.BaseGeneration, Delete: options.Delete,
-		Message: options.Message, Author: options.Author, RequestKey: options.RequestID, WorkspaceId: workspaceID,
+		Message: options.Message, Author: options.Author, RequestKey: options.RequestID, WorkspaceId: workspaceID, GenerationId: generationID,
 	}}})
 	return convertCommitResult(response), err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -265,6 +266,8 @@ type CommitResult struct {
 	// Replayed means that this is the result of an earlier call with the same RequestID.
 	Replayed bool    `json:"replayed"`
 	Timings  Timings `json:"timings,omitempty"`
+	// GenerationID is set only by Put, for the PutOptions or WatchOptions that name Generation.
+	GenerationID string `json:"generation_id,omitempty"`
 }
 
 // Commit saves the changes of the mount at directory as a new generation. After any error the mount keeps them.
@@ -327,6 +330,7 @@ func convertCommitResult(response *pb.CommitResponse) CommitResult {
 	return CommitResult{
 		Workspace: response.GetWorkspace(), Generation: response.GetGeneration(), Changed: response.GetChanged(), Timings: response.GetTimings(),
 		Attempts: int(response.GetAttempts()), Skipped: convertAll(response.GetSkipped(), convertSkipped), Replayed: response.GetReplayed(),
+		GenerationID: hex.EncodeToString(response.GetGenerationId()),
 	}
 }
 

@@ -17,6 +17,8 @@ type WatchOptions struct {
 	Path string
 	// WorkspaceID is that of the result that gave After, as in PutOptions.
 	WorkspaceID string
+	// GenerationID is from the same result. If it is set, the error is ErrBaseExpired unless After is retained and has this ID.
+	GenerationID string
 }
 
 // WatchEvent is a generation and its difference from the one before it.
@@ -28,6 +30,8 @@ type WatchEvent struct {
 	Changes    []Change  `json:"changes"`
 	// WorkspaceID identifies the workspace of Generation among those that had its name.
 	WorkspaceID string `json:"workspace_id"`
+	// GenerationID identifies Generation among those that had its number.
+	GenerationID string `json:"generation_id"`
 }
 
 // Watch yields each later generation of workspace, once and in order, across failures of storage. It ends only with an error:
@@ -39,10 +43,19 @@ func (c *Client) Watch(ctx context.Context, workspace string, options WatchOptio
 			yield(WatchEvent{}, err)
 			return
 		}
-		request := &pb.WatchRequest{Workspace: workspace, AfterGeneration: options.After, Path: []byte(options.Path), WorkspaceId: workspaceID}
+		generationID, err := parseGenerationID(options.GenerationID)
+		if err != nil {
+			yield(WatchEvent{}, err)
+			return
+		}
+		request := &pb.WatchRequest{
+			Workspace: workspace, AfterGeneration: options.After, Path: []byte(options.Path), WorkspaceId: workspaceID, GenerationId: generationID,
+		}
 		if err := receiveStream(ctx, c, c.service.Watch, request, func(message *pb.GenerationChanges) bool {
 			info, changes := convertGeneration(message.GetInfo()), convertAll(message.GetChanges(), convertChange)
-			return yield(WatchEvent{info.Generation, info.Author, info.Message, info.Time, changes, hex.EncodeToString(message.GetWorkspaceId())}, nil)
+			return yield(WatchEvent{
+				info.Generation, info.Author, info.Message, info.Time, changes, hex.EncodeToString(message.GetWorkspaceId()), hex.EncodeToString(message.GetGenerationId()),
+			}, nil)
 		}); err != nil {
 			yield(WatchEvent{}, err)
 		}

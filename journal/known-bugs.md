@@ -42,11 +42,11 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the successor sends the same request.
 - **Test:** `TestPutReplacesAFileOfARecreatedWorkspace` in `test/knownbugs`, as an expected failure.
 
-### [`put` overwrites a commit, and `watch` skips generations, after storage lost history](bugs/lost-generation-number-is-accepted.md)
+### [Without `--generation-id`, `put` overwrites a commit, and `watch` skips generations, after storage lost history](bugs/lost-generation-number-is-accepted.md)
 
 - **Trigger:** A caller has read generation N. `declare-lost` or a restore loses it, and a new commit gets that number. `put --base-generation N` and a new `watch --after N` take it for the one that was read, also with `--workspace-id`.
 - **Cause:** The request has only a workspace ID and a number, and a loss changes neither (P3, W3, W6).
-- **Suggested fix:** Return the fence index or the generation's digest with each read, and accept it in both commands. No fix was tried.
+- **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
 ### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)

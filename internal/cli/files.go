@@ -106,11 +106,16 @@ It is refused (exit 3) if another commit changed PATH, or its atomic group, afte
 	flags.StringVar(&options.Author, "author", "", "the commit's author (default the caller's user and executor names)")
 	addRequestIDFlag(flags, &options.RequestID)
 	addWorkspaceIDFlag(flags, &options.WorkspaceID)
+	addGenerationIDFlag(flags, &options.GenerationID)
 	return command
 }
 
 func addWorkspaceIDFlag(flags *pflag.FlagSet, workspaceID *string) {
 	addNameFlag(flags, workspaceID, "workspace-id", "fail unless WS still has the `ID` that cat, ls or watch gave as workspace_id")
+}
+
+func addGenerationIDFlag(flags *pflag.FlagSet, generationID *string) {
+	addNameFlag(flags, generationID, "generation-id", "fail unless generation N has the `ID` that came with it as generation_id")
 }
 
 // printCommitted prints the result of commit or put.

@@ -43,6 +43,7 @@ if the executor stops; continue with --after.`,
 	})
 	addNameFlag(flags, &options.Path, "path", "print only the changes at or below `PATH`, and the generations that have one")
 	addWorkspaceIDFlag(flags, &options.WorkspaceID)
+	addGenerationIDFlag(flags, &options.GenerationID)
 	flags.Func("count", "exit after `N` lines (default never)", func(text string) (err error) {
 		if remainingCount, err = strconv.ParseUint(text, 10, 64); err != nil || remainingCount == 0 {
 			return errors.New("expected a number from 1")

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/writeback"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
@@ -56,7 +57,10 @@ func (s *service) ListFiles(ctx context.Context, request *pb.ListFilesRequest, s
 		first.Descendants = []*pb.Entry{first.GetEntry()}
 	}
 	for _, page := range pages {
-		response := &pb.ListFilesResponse{Generation: first.GetGeneration().GetGeneration(), WorkspaceId: first.GetWorkspace().GetId()}
+		response := &pb.ListFilesResponse{
+			Generation: first.GetGeneration().GetGeneration(), WorkspaceId: first.GetWorkspace().GetId(),
+			GenerationId: writeback.ComputeGenerationID(first.GetGeneration()),
+		}
 		for _, entry := range page.GetDescendants() {
 			response.Entries = append(response.Entries, describeEntry(entry, first.GetGeneration().GetTimeNs()))
 		}
@@ -125,6 +129,7 @@ type fileRange struct {
 	storedRange
 	workspaceID          id.Workspace
 	generation, minIndex uint64
+	generationID         []byte
 }
 
 func (s *service) openFileRange(ctx context.Context, request *pb.ReadFileRequest, generation uint64) (file fileRange, _ error) {
@@ -142,6 +147,7 @@ func (s *service) openFileRange(ctx context.Context, request *pb.ReadFileRequest
 		return file, err
 	}
 	file.generation, file.minIndex = pages[0].GetGeneration().GetGeneration(), pages[0].GetIndex()
+	file.generationID = writeback.ComputeGenerationID(pages[0].GetGeneration())
 	if file.start, file.end = min(request.GetOffset(), file.entry.Size), file.entry.Size; request.Length != nil {
 		file.end = file.start + min(request.GetLength(), file.end-file.start)
 	}
@@ -150,7 +156,9 @@ func (s *service) openFileRange(ctx context.Context, request *pb.ReadFileRequest
 }
 
 func (s *service) sendFileRange(ctx context.Context, file fileRange, stream *connect.ServerStream[pb.ReadFileResponse]) error {
-	response := &pb.ReadFileResponse{Generation: file.generation, FileSize: file.entry.Size, WorkspaceId: file.workspaceID.Bytes()}
+	response := &pb.ReadFileResponse{
+		Generation: file.generation, FileSize: file.entry.Size, WorkspaceId: file.workspaceID.Bytes(), GenerationId: file.generationID,
+	}
 	if file.start == file.end {
 		return stream.Send(response)
 	}

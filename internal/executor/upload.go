@@ -143,7 +143,7 @@ func (s *service) putFile(ctx context.Context, request *pb.PutRequest, input io.
 // validatePut also normalizes the request's path.
 func validatePut(request *pb.PutRequest) error {
 	path, err := normalizePath(request.GetPath())
-	switch err = cmp.Or(manifest.ValidateName("workspace", request.GetWorkspace()), err); {
+	switch err = cmp.Or(manifest.ValidateName("workspace", request.GetWorkspace()), writeback.ValidateGenerationID(request.GetGenerationId()), err); {
 	case err != nil:
 		return err
 	case path == "" || request.Path[len(request.Path)-1] == '/':

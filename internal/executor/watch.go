@@ -39,6 +39,9 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 	if err := cmp.Or(checkSocketWorkspace(ctx, workspace), writeback.CheckWorkspaceID(workspace, request.GetWorkspaceId())); err != nil {
 		return err
 	}
+	if err := s.checkAfterGeneration(ctx, request, workspace, fenceIndex); err != nil {
+		return err
+	}
 	afterGeneration := workspace.GetGeneration()
 	if request.AfterGeneration != nil {
 		afterGeneration = request.GetAfterGeneration()
@@ -54,7 +57,7 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 		}
 		for _, generation := range generations {
 			if selected := selectChanges(generation, path); selected != nil {
-				selected.WorkspaceId = workspace.GetId()
+				selected.WorkspaceId, selected.GenerationId = workspace.GetId(), writeback.ComputeGenerationID(generation.GetInfo())
 				if err := stream.Send(selected); err != nil {
 					return apierror.New(apierror.Unavailable, "send generation %d: %w", afterGeneration+1, err)
 				}
@@ -65,6 +68,31 @@ func (s *service) Watch(ctx context.Context, request *pb.WatchRequest, stream *c
 			fenceIndex, _ = s.storage.QueryFenceIndex(ctx)
 		}
 	}
+}
+
+// checkAfterGeneration refuses an after_generation that was lost before fenceIndex was read. The polls detect a later loss.
+func (s *service) checkAfterGeneration(ctx context.Context, request *pb.WatchRequest, workspace *pb.WorkspaceInfo, fenceIndex *uint64) error {
+	afterGeneration, expectedID := request.GetAfterGeneration(), request.GetGenerationId()
+	switch err := writeback.ValidateGenerationID(expectedID); {
+	case err != nil:
+		return err
+	case afterGeneration > workspace.GetGeneration() && fenceIndex != nil && *fenceIndex > 0:
+		return apierror.New(apierror.BaseExpired,
+			"the newest generation of workspace %q is %d, and storage recovered from a loss that may include generation %d; read the workspace again",
+			workspace.GetName(), workspace.GetGeneration(), afterGeneration)
+	case len(expectedID) == 0:
+		return nil
+	case afterGeneration == 0:
+		return apierror.New(apierror.InvalidArgument, "a generation ID needs the number of its generation in --after, which is unset or 0")
+	}
+	pages, err := s.readPath(ctx, &pb.ReadPathRequest{Workspace: workspace.GetName(), Generation: afterGeneration})
+	if apierror.HasCode(err, apierror.NotFound) {
+		return apierror.New(apierror.BaseExpired, "the ID of generation %d cannot be checked (%s); read the workspace again",
+			afterGeneration, apierror.From(err).Message)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(writeback.CheckWorkspaceID(pages[0].GetWorkspace(), workspace.GetId()), writeback.CheckGenerationID(pages[0].GetGeneration(), expectedID))
 }
 
 // selectChanges returns a copy of generation with its changes at or below path, or nil if path is not the root and has none.

@@ -1225,6 +1225,8 @@ type CommitResponse struct {
 	Replayed bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// The request had an acknowledgement_id, and the mount keeps this result until AcknowledgeCommit.
 	NeedsAcknowledgement bool `protobuf:"varint,20,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	// Only a put sets it. The ID of generation, as in PutRequest.
+	GenerationId []byte `protobuf:"bytes,21,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	// The milliseconds of this call, by phase.
 	Timings       map[string]float64 `protobuf:"bytes,70,rep,name=timings,proto3" json:"timings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -1308,6 +1310,13 @@ func (x *CommitResponse) GetNeedsAcknowledgement() bool {
 		return x.NeedsAcknowledgement
 	}
 	return false
+}
+
+func (x *CommitResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
 }
 
 func (x *CommitResponse) GetTimings() map[string]float64 {
@@ -3563,7 +3572,7 @@ const file_executor_proto_rawDesc = "" +
 	"\x10replayed_changes\x18\r \x01(\x0e2\x1a.snapws.v1.ReplayedChangesR\x0freplayedChanges\x12-\n" +
 	"\x12acknowledgement_id\x18\x15 \x01(\tR\x11acknowledgementId\x12\x14\n" +
 	"\x05paths\x18\x1e \x03(\fR\x05paths\x12*\n" +
-	"\x11accept_torn_files\x18( \x01(\bR\x0facceptTornFiles\"\x85\x03\n" +
+	"\x11accept_torn_files\x18( \x01(\bR\x0facceptTornFiles\"\xaa\x03\n" +
 	"\x0eCommitResponse\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1e\n" +
 	"\n" +
@@ -3573,7 +3582,8 @@ const file_executor_proto_rawDesc = "" +
 	"\battempts\x18\x04 \x01(\rR\battempts\x120\n" +
 	"\askipped\x18\x05 \x03(\v2\x16.snapws.v1.SkippedPathR\askipped\x12\x1a\n" +
 	"\breplayed\x18\x06 \x01(\bR\breplayed\x123\n" +
-	"\x15needs_acknowledgement\x18\x14 \x01(\bR\x14needsAcknowledgement\x12@\n" +
+	"\x15needs_acknowledgement\x18\x14 \x01(\bR\x14needsAcknowledgement\x12#\n" +
+	"\rgeneration_id\x18\x15 \x01(\fR\fgenerationId\x12@\n" +
 	"\atimings\x18F \x03(\v2&.snapws.v1.CommitResponse.TimingsEntryR\atimings\x1a:\n" +
 	"\fTimingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -148,6 +148,7 @@ type ListFilesResponse struct {
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Entries       []*FileInfo            `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	WorkspaceId   []byte                 `protobuf:"bytes,3,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	GenerationId  []byte                 `protobuf:"bytes,4,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +200,13 @@ func (x *ListFilesResponse) GetEntries() []*FileInfo {
 func (x *ListFilesResponse) GetWorkspaceId() []byte {
 	if x != nil {
 		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ListFilesResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
 	}
 	return nil
 }
@@ -375,6 +383,7 @@ type ReadFileResponse struct {
 	FileSize      int64  `protobuf:"varint,2,opt,name=file_size,json=fileSize,proto3" json:"file_size,omitempty"`
 	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	WorkspaceId   []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	GenerationId  []byte `protobuf:"bytes,5,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +442,13 @@ func (x *ReadFileResponse) GetData() []byte {
 func (x *ReadFileResponse) GetWorkspaceId() []byte {
 	if x != nil {
 		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ReadFileResponse) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
 	}
 	return nil
 }
@@ -592,7 +608,9 @@ type PutRequest struct {
 	Author     string `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
 	RequestKey string `protobuf:"bytes,7,opt,name=request_key,json=requestKey,proto3" json:"request_key,omitempty"`
 	// If set, the put fails with not_found unless workspace has this ID.
-	WorkspaceId   []byte `protobuf:"bytes,8,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	WorkspaceId []byte `protobuf:"bytes,8,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// If set, the put fails with base_expired unless base_generation has this ID.
+	GenerationId  []byte `protobuf:"bytes,9,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +697,13 @@ func (x *PutRequest) GetRequestKey() string {
 func (x *PutRequest) GetWorkspaceId() []byte {
 	if x != nil {
 		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *PutRequest) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
 	}
 	return nil
 }
@@ -901,13 +926,14 @@ const file_files_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x1c\n" +
-	"\trecursive\x18\x04 \x01(\bR\trecursive\"\x85\x01\n" +
+	"\trecursive\x18\x04 \x01(\bR\trecursive\"\xaa\x01\n" +
 	"\x11ListFilesResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12-\n" +
 	"\aentries\x18\x02 \x03(\v2\x13.snapws.v1.FileInfoR\aentries\x12!\n" +
-	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\"\x93\x01\n" +
+	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\x12#\n" +
+	"\rgeneration_id\x18\x04 \x01(\fR\fgenerationId\"\x93\x01\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x12\n" +
@@ -924,14 +950,15 @@ const file_files_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x1b\n" +
 	"\x06length\x18\x05 \x01(\x03H\x00R\x06length\x88\x01\x01B\t\n" +
-	"\a_length\"\x86\x01\n" +
+	"\a_length\"\xab\x01\n" +
 	"\x10ReadFileResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x1b\n" +
 	"\tfile_size\x18\x02 \x01(\x03R\bfileSize\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12!\n" +
-	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\"'\n" +
+	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12#\n" +
+	"\rgeneration_id\x18\x05 \x01(\fR\fgenerationId\"'\n" +
 	"\x11ReadPatchResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xad\x01\n" +
 	"\rUploadRequest\x12)\n" +
@@ -939,7 +966,7 @@ const file_files_proto_rawDesc = "" +
 	"\x06create\x18\x02 \x01(\v2\x1f.snapws.v1.CreateFromTarRequestH\x00R\x06create\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLastB\t\n" +
-	"\arequest\"\xf5\x01\n" +
+	"\arequest\"\x9a\x02\n" +
 	"\n" +
 	"PutRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x12\n" +
@@ -950,7 +977,8 @@ const file_files_proto_rawDesc = "" +
 	"\x06author\x18\x06 \x01(\tR\x06author\x12\x1f\n" +
 	"\vrequest_key\x18\a \x01(\tR\n" +
 	"requestKey\x12!\n" +
-	"\fworkspace_id\x18\b \x01(\fR\vworkspaceId\"U\n" +
+	"\fworkspace_id\x18\b \x01(\fR\vworkspaceId\x12#\n" +
+	"\rgeneration_id\x18\t \x01(\fR\fgenerationId\"U\n" +
 	"\x14CreateFromTarRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12\x1f\n" +
 	"\vrequest_key\x18\x02 \x01(\tR\n" +

@@ -29,7 +29,9 @@ type WatchRequest struct {
 	// Only the changes at or below this path, and only the generations that have one.
 	Path []byte `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	// As in PutRequest.
-	WorkspaceId   []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	WorkspaceId []byte `protobuf:"bytes,4,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// If set, the watch fails with base_expired unless after_generation is retained and has this ID.
+	GenerationId  []byte `protobuf:"bytes,5,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,13 +94,21 @@ func (x *WatchRequest) GetWorkspaceId() []byte {
 	return nil
 }
 
+func (x *WatchRequest) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
+	}
+	return nil
+}
+
 // A generation, and its difference from the one before it.
 type GenerationChanges struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Info    *GenerationInfo        `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
 	Changes []*PathChange          `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	// Only an executor sets it.
+	// Only an executor sets these.
 	WorkspaceId   []byte `protobuf:"bytes,3,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	GenerationId  []byte `protobuf:"bytes,4,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +160,13 @@ func (x *GenerationChanges) GetChanges() []*PathChange {
 func (x *GenerationChanges) GetWorkspaceId() []byte {
 	if x != nil {
 		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *GenerationChanges) GetGenerationId() []byte {
+	if x != nil {
+		return x.GenerationId
 	}
 	return nil
 }
@@ -282,17 +299,19 @@ var File_watch_proto protoreflect.FileDescriptor
 
 const file_watch_proto_rawDesc = "" +
 	"\n" +
-	"\vwatch.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\xa8\x01\n" +
+	"\vwatch.proto\x12\tsnapws.v1\x1a\fcommon.proto\"\xcd\x01\n" +
 	"\fWatchRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\x12.\n" +
 	"\x10after_generation\x18\x02 \x01(\x04H\x00R\x0fafterGeneration\x88\x01\x01\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12!\n" +
-	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceIdB\x13\n" +
-	"\x11_after_generation\"\x96\x01\n" +
+	"\fworkspace_id\x18\x04 \x01(\fR\vworkspaceId\x12#\n" +
+	"\rgeneration_id\x18\x05 \x01(\fR\fgenerationIdB\x13\n" +
+	"\x11_after_generation\"\xbb\x01\n" +
 	"\x11GenerationChanges\x12-\n" +
 	"\x04info\x18\x01 \x01(\v2\x19.snapws.v1.GenerationInfoR\x04info\x12/\n" +
 	"\achanges\x18\x02 \x03(\v2\x15.snapws.v1.PathChangeR\achanges\x12!\n" +
-	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\"\xb7\x01\n" +
+	"\fworkspace_id\x18\x03 \x01(\fR\vworkspaceId\x12#\n" +
+	"\rgeneration_id\x18\x04 \x01(\fR\fgenerationId\"\xb7\x01\n" +
 	"\x12PollChangesRequest\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12\x1d\n" +

@@ -219,9 +219,9 @@ func testFileCommands(t *testing.T, f *fixture) {
 		snapws put $WS digits --base-generation 2 --delete
 		mkfifo stalled; snapws put $WS digits --base-generation 3 --timeout 300ms <>stalled 2>/dev/null || echo $?`)
 	assert.Regexp(t, `^Committed generation 2 of \S+
-234{"generation":2,"size":4,"file_size":10,"workspace_id":"[0-9a-f]{32}"}
+234{"generation":2,"size":4,"file_size":10,"workspace_id":"[0-9a-f]{32}","generation_id":"[0-9a-f]{32}"}
 6789{"generation":2,"entries":\[{"path":"d/a","type":"file","size":2,"mode":488,"modified_time":"2001-02-0.T..:..:06.789Z","target":""}\],`+
-		`"workspace_id":"[0-9a-f]{32}"}
+		`"workspace_id":"[0-9a-f]{32}","generation_id":"[0-9a-f]{32}"}
 1\n3\n2\nCommitted generation 3 of \S+\n75\n$`, output)
 }
 

@@ -62,7 +62,7 @@ func TestWatch(t *testing.T) {
 			lines := strings.Split(strings.TrimSpace(f.runScript("/", "snapws watch $WS --after 1 --path ./d/ --count 2")), "\n")
 			require.Len(t, lines, 2)
 			assert.Regexp(t, `^{"generation":2,"author":"[^"]+","message":"edit","time":"[^"]+Z",.*`+
-				`"changes":\[{"path":"d/a","kind":"added"}\],"workspace_id":"[0-9a-f]{32}"}$`, lines[0])
+				`"changes":\[{"path":"d/a","kind":"added"}\],"workspace_id":"[0-9a-f]{32}","generation_id":"[0-9a-f]{32}"}$`, lines[0])
 			assert.Contains(t, lines[1], `{"generation":4,`)
 			// Without --after it omits the existing generations.
 			assert.Equal(t, "75", strings.TrimSpace(f.runScript("/", "snapws watch $WS --count 1 --timeout 200ms 2>/dev/null || echo $?")))

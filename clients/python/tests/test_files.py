@@ -71,3 +71,23 @@ def test_workspace_id_refuses_a_recreated_workspace(client: snapws.Client, socke
         next(client.watch(workspace, after=0, workspace_id=workspace_id))
     with pytest.raises(snapws.NotFoundError):
         asyncio.run(get_first_event())
+
+
+def test_generation_id_refuses_another_generation(client: snapws.Client, socket: str, workspace: str) -> None:
+    base_id = client.list_files(workspace).generation_id
+    generation_id = client.put(workspace, "file", b"first", base_generation=1, generation_id=base_id).generation_id
+    assert client.read_file(workspace, "file", io.BytesIO()).generation_id == generation_id
+    assert next(client.watch(workspace, after=1, generation_id=base_id)).generation_id == generation_id
+    assert client.put(workspace, "other", b"second", base_generation=2, generation_id=generation_id).changed
+
+    async def get_first_event() -> snapws.WatchEvent:
+        return await anext(snapws.AsyncClient(socket).watch(workspace, after=2, generation_id=base_id))
+
+    with pytest.raises(snapws.BaseExpiredError):
+        client.put(workspace, "file", b"edited", base_generation=2, generation_id=base_id)
+    with pytest.raises(snapws.BaseExpiredError):
+        next(client.watch(workspace, after=2, generation_id=base_id))
+    with pytest.raises(snapws.BaseExpiredError):
+        asyncio.run(get_first_event())
+    with pytest.raises(snapws.InvalidArgumentError, match="generation_id"):
+        client.put(workspace, "file", b"edited", base_generation=2, generation_id="xy")

@@ -185,7 +185,7 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 		}
 		update.SavedPaths = applyResult(pending.GetSavedPaths(), result, response)
 		response.Skipped = append(response.Skipped, listYieldedTimes(result)...)
-		outcome.Response, update.Response = response, response
+		outcome.Response, update.Response = l.addGenerationID(response, result.GetGeneration()), response
 		update.State.Superseding, err = l.removeSavedPaths()
 	}
 	if err != nil {
@@ -226,10 +226,10 @@ func (l *CommitState) savePendingPages(result *pb.Result, response *pb.CommitRes
 }
 
 func (l *CommitState) newReplayedResponse(result *pb.Result) *pb.CommitResponse {
-	return &pb.CommitResponse{
+	return l.addGenerationID(&pb.CommitResponse{
 		Workspace: l.record.GetWorkspace().GetName(), Generation: result.GetGeneration().GetGeneration(),
 		Changed: !result.GetOmissions().GetIsComplete(), Attempts: 1, Replayed: true,
-	}
+	}, result.GetGeneration())
 }
 
 func (l *CommitState) newUnknownError(cause error) error {

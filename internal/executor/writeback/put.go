@@ -49,6 +49,9 @@ func CheckWorkspaceID(workspace *pb.WorkspaceInfo, expectedID []byte) error {
 // It stores nothing on the executor: only a repeat with the request's key resolves an unknown outcome.
 func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, put Put) (*pb.CommitResponse, error) {
 	request := put.Request
+	if err := CheckGenerationID(pinned.GetGeneration(), request.GetGenerationId()); err != nil {
+		return nil, err
+	}
 	tree, err := put.applyToBase(time.Now().UnixNano())
 	if err != nil {
 		return nil, err
@@ -77,7 +80,7 @@ func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, p
 	}
 	commit := &pb.CommitRequest{Message: request.GetMessage(), Author: request.GetAuthor(), RequestKey: request.GetRequestKey()}
 	response, err := l.Commit(ctx, commit, func(context.Context) (*snapshot.Capture, error) { return capture, nil })
-	return response, explainPutError(request, err)
+	return l.addGenerationID(response, pinned.GetGeneration()), explainPutError(request, err)
 }
 
 // applyToBase returns the base with the change. Content that equals the base's is no change, and keeps its time.
@@ -167,7 +170,7 @@ func (w *Writer) ResolveMissingBase(ctx context.Context, request *pb.PutRequest,
 		if result, err := w.lookUpRequest(ctx, newCommitLookup(workspace.GetId(), key, describePut(request))); err != nil {
 			return nil, explainPutError(request, err)
 		} else if result != nil {
-			return (&CommitState{record: &pb.LocalMount{Workspace: workspace}}).newReplayedResponse(result), nil
+			return (&CommitState{record: &pb.LocalMount{Workspace: workspace}, putPath: string(request.GetPath())}).newReplayedResponse(result), nil
 		}
 	}
 	if request.GetBaseGeneration() >= workspace.GetGeneration() {

@@ -119,10 +119,16 @@ class AsyncClient(BaseClient):
                 resume, outcome = steps.throw, error
 
     async def watch(
-        self, workspace: str, *, after: int | None = None, path: StrPath = "", workspace_id: str = ""
+        self,
+        workspace: str,
+        *,
+        after: int | None = None,
+        path: StrPath = "",
+        workspace_id: str = "",
+        generation_id: str = "",
     ) -> AsyncGenerator[_watch.WatchEvent, None]:
         """Like Client.watch, for use with async for."""
-        call = _watch.build_call(workspace, after, path, workspace_id)
+        call = _watch.build_call(workspace, after, path, workspace_id, generation_id)
         with contextlib.closing(Stream(self._settings, call)) as stream:
             while message := await self._execute(stream.receive()):
                 yield _watch.decode_event(message)

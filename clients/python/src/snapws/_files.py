@@ -30,6 +30,7 @@ class Listing:
     generation: int
     entries: list[FileInfo]
     workspace_id: str = field(default="", compare=False)
+    generation_id: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)
@@ -39,6 +40,7 @@ class ReadResult:
     """The number of bytes written."""
     file_size: int
     workspace_id: str = field(default="", compare=False)
+    generation_id: str = field(default="", compare=False)
 
 
 def _decode_file(message: Message) -> FileInfo:
@@ -66,7 +68,7 @@ def list_files(
     request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
     yield Call("ListFiles", request | {"recursive": recursive}, receive=pages.append)
     entries = [_decode_file(item) for page in pages for item in page.get("entries", [])]
-    return Listing(operations._get_generation(pages[0]), entries, operations._get_workspace_id(pages[0]))
+    return Listing(operations._get_generation(pages[0]), entries, *operations._get_ids(pages[0]))
 
 
 def read_file(
@@ -79,7 +81,7 @@ def read_file(
         nonlocal result
         size = result.size + _copy_data(message, output)
         file_size = int(message.get("fileSize", 0))
-        result = ReadResult(operations._get_generation(message), size, file_size, operations._get_workspace_id(message))
+        result = ReadResult(operations._get_generation(message), size, file_size, *operations._get_ids(message))
 
     request = {"workspace": workspace, "path": operations._encode_path(path), "generation": generation}
     yield Call("ReadFile", request | {"offset": offset, "length": length}, receive=receive)
@@ -119,11 +121,13 @@ def put(
     author: str = "",
     request_id: str = "",
     workspace_id: str = "",
+    generation_id: str = "",
 ) -> Operation[CommitResult]:
     """Commit content as the file at path, or delete the file, unless a generation after base_generation changed it.
 
     Missing directories are created. Only a repeat with the same request_id resolves OutcomeUnknownError.
     With the workspace_id of the result that gave base_generation, another workspace of that name raises NotFoundError.
+    With its generation_id, another generation of that number, as after a restore, raises BaseExpiredError.
     """
     if delete != (content is None) or isinstance(content, str | io.TextIOBase):
         raise InvalidArgumentError("expected either delete=True, or content as bytes or a binary file")
@@ -135,7 +139,7 @@ def put(
         "message": message,
         "author": author,
         "requestKey": request_id,
-    } | operations._encode_workspace_id(workspace_id)
+    } | operations._encode_ids(workspace_id, generation_id)
     upload = io.BytesIO(content or b"") if content is None or isinstance(content, bytes | bytearray) else content
     return operations._decode_commit((yield from _send_upload("Put", {"put": request}, upload)))
 

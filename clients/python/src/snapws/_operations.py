@@ -100,16 +100,24 @@ def _get_path(message: Message, key: str = "path") -> str:
     return os.fsdecode(base64.b64decode(message.get(key, "")))
 
 
-def _encode_workspace_id(workspace_id: str) -> Message:
+def _encode_id(kind: str, text: str) -> Message:
     """Return the request's field, or no field for an empty ID, since the previous executor refuses unknown fields."""
     try:
-        return {"workspaceId": base64.b64encode(bytes.fromhex(workspace_id)).decode()} if workspace_id else {}
+        return {f"{kind}Id": base64.b64encode(bytes.fromhex(text)).decode()} if text else {}
     except ValueError as error:
-        raise InvalidArgumentError(f"workspace_id is {workspace_id!r}, expected hexadecimal digits") from error
+        raise InvalidArgumentError(f"{kind}_id is {text!r}, expected hexadecimal digits") from error
 
 
-def _get_workspace_id(message: Message) -> str:
-    return base64.b64decode(message.get("workspaceId", "")).hex()
+def _encode_ids(workspace_id: str, generation_id: str) -> Message:
+    return _encode_id("workspace", workspace_id) | _encode_id("generation", generation_id)
+
+
+def _get_id(message: Message, key: str) -> str:
+    return base64.b64decode(message.get(key, "")).hex()
+
+
+def _get_ids(message: Message) -> tuple[str, str]:
+    return _get_id(message, "workspaceId"), _get_id(message, "generationId")
 
 
 def _get_generation(message: Message) -> int:
@@ -463,6 +471,7 @@ def _decode_commit(response: Message) -> results.CommitResult:
         skipped=_get_skipped(response),
         replayed=response.get("replayed", False),
         timings=response.get("timings", {}),
+        generation_id=_get_id(response, "generationId"),
     )
 
 
@@ -642,7 +651,7 @@ def delete(workspace: str) -> Operation[None]:
 
 def undelete(workspace: str, *, workspace_id: str = "", new_name: str = "") -> Operation[None]:
     """Recover the deleted workspace that has workspace_id, by default the one of this name that was deleted last."""
-    request = {"workspace": workspace, "newName": new_name} | _encode_workspace_id(workspace_id)
+    request = {"workspace": workspace, "newName": new_name} | _encode_id("workspace", workspace_id)
     if workspace_id or new_name:
         yield from _require_current_executor("the ID and the new name of an undelete")
     yield Call("Undelete", request, is_mutation=True)

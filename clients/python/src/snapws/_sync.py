@@ -55,14 +55,20 @@ class Client(BaseClient):
         return run_blocking(self._settings, operation)
 
     def watch(
-        self, workspace: str, *, after: int | None = None, path: StrPath = "", workspace_id: str = ""
+        self,
+        workspace: str,
+        *,
+        after: int | None = None,
+        path: StrPath = "",
+        workspace_id: str = "",
+        generation_id: str = "",
     ) -> Generator[_watch.WatchEvent, None, None]:
         """Yield each generation after the given one (by default the newest at the first iteration), once and in order.
 
         path omits other paths, and generations without a match. The client's timeout bounds the whole iteration.
-        workspace_id is that of the result that gave after, as in put.
+        workspace_id and generation_id are those of the result that gave after, as in put.
         """
-        call = _watch.build_call(workspace, after, path, workspace_id)
+        call = _watch.build_call(workspace, after, path, workspace_id, generation_id)
         with contextlib.closing(Stream(self._settings, call)) as stream:
             while message := self._execute(stream.receive()):
                 yield _watch.decode_event(message)

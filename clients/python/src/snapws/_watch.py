@@ -18,14 +18,15 @@ class WatchEvent:
     time: datetime
     changes: list[Change]
     workspace_id: str = field(default="", compare=False)
+    generation_id: str = field(default="", compare=False)
 
 
-def build_call(workspace: str, after: int | None, path: StrPath, workspace_id: str) -> Call:
+def build_call(workspace: str, after: int | None, path: StrPath, workspace_id: str, generation_id: str) -> Call:
     request = {"workspace": workspace, "afterGeneration": after, "path": operations._encode_path(path)}
-    return Call("Watch", request | operations._encode_workspace_id(workspace_id))
+    return Call("Watch", request | operations._encode_ids(workspace_id, generation_id))
 
 
 def decode_event(message: Message) -> WatchEvent:
     info = operations._decode_generation(message["info"])
-    changes, workspace_id = operations._get_changes(message), operations._get_workspace_id(message)
-    return WatchEvent(info.generation, info.author, info.message, info.time, changes, workspace_id)
+    changes, ids = operations._get_changes(message), operations._get_ids(message)
+    return WatchEvent(info.generation, info.author, info.message, info.time, changes, *ids)

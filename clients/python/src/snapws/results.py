@@ -114,6 +114,8 @@ class CommitResult:
     """Whether this is the result of an earlier call with the same request_id."""
     timings: dict[str, float] = field(default_factory=dict, compare=False)
     """The milliseconds of this call, by phase."""
+    generation_id: str = field(default="", compare=False)
+    """Set only by put, for a later put or watch that names generation."""
 
 
 @dataclass(frozen=True)
