@@ -7,3 +7,4 @@
 - **Cost:** A location fails `backup verify` until its last backup with a lost pack is pruned, also if no retained file needs that pack.
 - **Test:** `TestBackupKeepsTheIntactFramesOfADamagedPack` and `TestLostPacksBlockNoProcedure`.
   `TestOverrideUnderLoadLosesNoLaterCommit` had required the wrong exit code 0, and failed in CI with the fix. It now requires exactly the lost packs as problems.
+  An independent review (by a model) found that this also accepted lost packs in `TestBackupsRestoreUnderFaultsAndMembershipChanges`, which declares no loss. That test now requires none.

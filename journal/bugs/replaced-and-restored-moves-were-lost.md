@@ -17,6 +17,7 @@ A backup displaced the moved file: its name is no evidence now. Every namesake o
 An unchanged hard link to a file that Git rewrote was saved: it is omitted, since its bytes stay at the old path.
 
 **A changed test.** `TestChangeDecisions` expected `cp a out; rm a` to save only the deletion. That leaves the same inodes, bytes and times as the first row's `sed`, so both are now saved.
+An independent review (by a model) found the test as strict as before: it still compares exact decisions, and two new cases keep other excluded files out.
 
 **Rejected.** Telling a move from a copy by birth and change times. Consecutive commands often share one tick of the file clock, so the result would vary from run to run.
 

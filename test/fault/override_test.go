@@ -133,7 +133,7 @@ func TestOverrideUnderLoadLosesNoLaterCommit(t *testing.T) {
 	require.ErrorIs(t, load.commitLine(cluster.Executors[0].Client, idle, true), client.ErrBaseExpired)
 
 	expected := load.listLaterLines()
-	loop := startBackupLoop(t, cluster, func() map[string]uint64 { return nil })
+	loop := startBackupLoop(t, cluster, true, func() map[string]uint64 { return nil })
 	process, err := cluster.Dev.CreateJoiningNode()
 	require.NoError(t, err)
 	joiner := cluster.AddNode(process)

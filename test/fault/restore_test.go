@@ -38,7 +38,8 @@ type takenBackup struct {
 	minGenerations map[string]uint64
 }
 
-func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, readGenerations func() map[string]uint64) *backupLoop {
+// startBackupLoop fails the test for a backup with a lost pack, unless hasDeclaredLoss is set.
+func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, hasDeclaredLoss bool, readGenerations func() map[string]uint64) *backupLoop {
 	loop, identityDirectory := &backupLoop{location: t.TempDir()}, cluster.Storage[0].IdentityDirectory
 	loop.runs.Go(func() {
 		lostPacks := map[string][]string{}
@@ -50,6 +51,7 @@ func startBackupLoop(t *testing.T, cluster *testcluster.Cluster, readGenerations
 			if cancel(); err != nil {
 				assert.Equal(t, 75, command.ProcessState.ExitCode(), "%s", output)
 			} else if assert.NoError(t, json.Unmarshal(output, &taken.Summary)) {
+				assert.True(t, hasDeclaredLoss || len(taken.LostPacks) == 0, "%s", output)
 				lostPacks[taken.Name] = taken.LostPacks
 				loop.newest.Store(taken)
 				loop.successCount.Add(1)
@@ -112,7 +114,7 @@ func (s *suite) readAcknowledgedGenerations() map[string]uint64 {
 func TestBackupsRestoreUnderFaultsAndMembershipChanges(t *testing.T) {
 	s := startSuite(t, suiteConfig{seed: *seed, workersPerExecutor: 1})
 	s.waitForRecovery()
-	loop := startBackupLoop(t, s.cluster, s.readAcknowledgedGenerations)
+	loop := startBackupLoop(t, s.cluster, false, s.readAcknowledgedGenerations)
 	kinds := selectFaults(t, "damage-packs|old-storage-disk|kill-leader")
 	s.injectFaults(kinds, 800*time.Millisecond, func() bool { return s.faultCounts["damage-packs"] > 0 && s.faultCounts["old-storage-disk"] > 0 })
 	s.waitForRecovery()
