@@ -1,12 +1,12 @@
 package writeback
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/chunk"
@@ -108,14 +108,7 @@ func (s *moveSearch) listSimilarFiles(ctx context.Context, sources []manifest.En
 		return nil, nil
 	}
 	if len(targets) <= maxSimilarityCandidates && (level > 0 || len(sources) <= maxSimilarityCandidates) {
-		for _, source := range sources {
-			found, err := s.findSimilarFiles(ctx, source, targets)
-			if err != nil {
-				return nil, err
-			}
-			files = append(files, found...)
-		}
-		return files, nil
+		return s.findSimilarFiles(ctx, sources, targets)
 	}
 	sourcesByKey, targetsByKey := map[string][]manifest.Entry{}, map[string][]change{}
 	for _, source := range sources {
@@ -151,32 +144,44 @@ func getStem(filePath string) string {
 	return stem
 }
 
-// findSimilarFiles returns the targets that have more than half of the content of source.
-func (s *moveSearch) findSimilarFiles(ctx context.Context, source manifest.Entry, targets []change) (files []similarFile, _ error) {
-	original, err := s.sampleSaved(ctx, source)
-	if err != nil {
-		return nil, err
-	}
-	for _, c := range targets {
-		sample, hasStem := s.capture.SampleFile(c.after.Path, chunk.MaxSize), getStem(c.after.Path) == getStem(source.Path)
-		sharedBytes := countSharedLineBytes(original, sample)
-		if hasStem {
-			sharedBytes = max(sharedBytes, countSharedEndBytes(original, sample))
-		}
-		if sharedBytes <= len(original)/2 || !hasStem && sharedBytes <= len(sample)/2 {
-			continue
-		}
-		// An output of another name that resembled source before has only been rebuilt.
-		if c.before.Kind == manifest.File && c.before.Size > 0 && path.Base(c.after.Path) != path.Base(source.Path) {
+// findSimilarFiles returns, for each of sources, the targets that have more than half of its content. It reads each file once.
+func (s *moveSearch) findSimilarFiles(ctx context.Context, sources []manifest.Entry, targets []change) (files []similarFile, _ error) {
+	samples, previousIndexers := make([][]byte, len(targets)), make([]func() (lineIndex, error), len(targets))
+	for i, c := range targets {
+		samples[i] = s.capture.SampleFile(c.after.Path, chunk.MaxSize)
+		previousIndexers[i] = sync.OnceValues(func() (lineIndex, error) {
 			previous, err := s.sampleSaved(ctx, c.before)
-			if err != nil {
-				return nil, err
-			} else if countSharedLineBytes(original, previous) > len(original)/2 {
+			return newLineIndex(previous), err
+		})
+	}
+	targetLines := newLineIndex(samples...)
+	for _, source := range sources {
+		original, err := s.sampleSaved(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		sourceLines := newLineIndex(original)
+		for i, sharedBytes := range targetLines.countSharedBytes(sourceLines) {
+			c, sample := targets[i], samples[i]
+			hasStem := getStem(c.after.Path) == getStem(source.Path)
+			if hasStem {
+				sharedBytes = max(sharedBytes, countSharedEndBytes(original, sample))
+			}
+			if sharedBytes <= len(original)/2 || !hasStem && sharedBytes <= len(sample)/2 {
 				continue
 			}
+			// An output of another name that resembled source before has only been rebuilt.
+			if c.before.Kind == manifest.File && c.before.Size > 0 && path.Base(c.after.Path) != path.Base(source.Path) {
+				previousLines, err := previousIndexers[i]()
+				if err != nil {
+					return nil, err
+				} else if previousLines.countSharedBytes(sourceLines)[0] > len(original)/2 {
+					continue
+				}
+			}
+			isEqual := slices.Equal(source.Chunks, c.after.Chunks)
+			files = append(files, similarFile{candidateMove{source, c}, s.getMatchRank(source.Path, c, hasStem), sharedBytes, isEqual})
 		}
-		isEqual := slices.Equal(source.Chunks, c.after.Chunks)
-		files = append(files, similarFile{candidateMove{source, c}, s.getMatchRank(source.Path, c, hasStem), sharedBytes, isEqual})
 	}
 	return files, nil
 }
@@ -210,30 +215,4 @@ func (l *CommitState) sampleSaved(ctx context.Context, entry manifest.Entry) (sa
 		return nil, nil
 	}
 	return sample[:min(len(sample), chunk.MaxSize)], err
-}
-
-func countSharedLineBytes(original, edited []byte) (byteCount int) {
-	lineCounts := map[string]int{}
-	for line := range bytes.Lines(original) {
-		lineCounts[string(line)]++
-	}
-	for line := range bytes.Lines(edited) {
-		if lineCounts[string(line)] > 0 {
-			lineCounts[string(line)]--
-			byteCount += len(line)
-		}
-	}
-	return byteCount
-}
-
-// countSharedEndBytes returns the length of the common prefix and suffix, which suits binary files and single lines.
-func countSharedEndBytes(original, edited []byte) int {
-	limit, prefix, suffix := min(len(original), len(edited)), 0, 0
-	for prefix < limit && original[prefix] == edited[prefix] {
-		prefix++
-	}
-	for prefix+suffix < limit && original[len(original)-1-suffix] == edited[len(edited)-1-suffix] {
-		suffix++
-	}
-	return prefix + suffix
 }
