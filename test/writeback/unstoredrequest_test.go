@@ -65,6 +65,15 @@ func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 				r.execute("echo ours >> input").commitWithoutReply(droppingClient, options).commit(plain)
 				require.Equal(w.t, options.Message, w.readLog()[0].Message)
 			},
+			"message over the limit": func(w *workspace, r *run) {
+				for _, requestID := range []string{"", "job"} {
+					_, err := droppingClient.Commit(w.t.Context(), r.Path, client.CommitOptions{RequestID: requestID, Message: strings.Repeat("m", 1025)})
+					require.ErrorIs(w.t, err, client.ErrOutcomeUnknown)
+					require.ErrorContains(w.t, err, "the record omits the message")
+				}
+				r.commit(plain)
+				require.Equal(w.t, "job", w.readLog()[0].RequestID)
+			},
 			"repeat of an acknowledged commit": func(w *workspace, r *run) {
 				r.commit(guardedJob)
 				result := r.commitWithoutReply(droppingClient, guardedJob).execute("echo 1 > later").commit(plain)

@@ -192,7 +192,7 @@ def test_records_of_messages_leave_space_for_conditions(client, workspace, monke
     assert client.read_log(workspace)[0].request_id == "job"
 
 
-@pytest.mark.parametrize(("merge", "message"), [("union", ""), (None, "Append"), (None, "")])
+@pytest.mark.parametrize(("merge", "message"), [("union", ""), (None, "Append"), (None, ""), (None, "é" * 512)])
 def test_plain_commit_has_the_options_of_an_unstored_request(client, workspace, monkeypatch, merge, message):
     client.put(workspace, "output", b"base\n", base_generation=1)
     mount = client.mount(workspace)
@@ -205,6 +205,17 @@ def test_plain_commit_has_the_options_of_an_unstored_request(client, workspace, 
             mount.commit(message, merge=merge)
     assert mount.commit().changed
     assert client.read_log(workspace)[0].message == message
+
+
+def test_error_names_a_message_that_the_record_omits(client, workspace, monkeypatch):
+    mount = client.mount(workspace)
+    (mount.path / "output").write_text("ours\n")
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_request)
+        with pytest.raises(snapws.OutcomeUnknownError, match="the record omits the message"):
+            mount.commit("é" * 513, request_id="job")
+    assert mount.commit().changed
+    assert client.read_log(workspace)[0].request_id == "job"
 
 
 @pytest.mark.parametrize("commit", [{}, {"request_id": "resumed"}])

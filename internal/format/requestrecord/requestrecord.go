@@ -58,8 +58,16 @@ func selectFields(request *pb.CommitRequest) *pb.CommitRequest {
 	return selected
 }
 
-// Write records request at its directory, if it has options.
+// Write records request at its directory, if it has options. For a message over maxMessageBytes, it records the others and returns an error.
 func Write(request *pb.CommitRequest) error {
+	err := writeOptions(request)
+	if err == nil && len(request.GetMessage()) > maxMessageBytes {
+		return fmt.Errorf("the record omits the message, which exceeds %d bytes", maxMessageBytes)
+	}
+	return err
+}
+
+func writeOptions(request *pb.CommitRequest) error {
 	directory, record := string(request.GetDirectory()), selectFields(request)
 	if !HasConditions(request) {
 		if !HasOptions(record) {

@@ -20,16 +20,27 @@ _MAX_MESSAGE_BYTES = 1024
 
 
 def write_request_record(request: Message) -> None:
-    """Record a CommitRequest that has options. An empty record stands for one whose conditions it cannot hold."""
-    record = {field: request[field] for field in _RECORDED_FIELDS if request.get(field)}
-    if len(json.dumps(request["message"])) <= _MAX_MESSAGE_BYTES:
-        record["message"] = request["message"]
+    """Record a CommitRequest that has options. For a message over the limit, record the others and raise OSError."""
+    if len(request["message"].encode(errors="surrogatepass")) <= _MAX_MESSAGE_BYTES:
+        _write_options(request)
+        return
+    _write_options(request | {"message": ""})
+    raise OSError(f"the record omits the message, which exceeds {_MAX_MESSAGE_BYTES} bytes")
+
+
+def _encode_record(record: Message) -> bytes:
+    return json.dumps(record, ensure_ascii=False).encode(errors="surrogatepass")
+
+
+def _write_options(request: Message) -> None:
+    """Write the record of request. An empty record stands for one whose conditions it cannot hold."""
+    record = {field: request[field] for field in (*_RECORDED_FIELDS, "message") if request.get(field)}
     directory = base64.b64decode(request["directory"])
     if not any(request[field] for field in _CONDITION_FIELDS):
         if request["merge"] != "MERGE_MODE_NONE":
-            os.setxattr(directory, _MERGE_RECORD_NAME, json.dumps(record).encode())
+            os.setxattr(directory, _MERGE_RECORD_NAME, _encode_record(record))
         elif record.get("message"):
-            os.setxattr(directory, _MESSAGE_RECORD_NAME, json.dumps(record).encode())
+            os.setxattr(directory, _MESSAGE_RECORD_NAME, _encode_record(record))
         return
     if not request["toFork"]:
         with contextlib.suppress(OSError):
@@ -58,7 +69,7 @@ def write_ttl_removal(directory: Path, mount_id: str) -> None:
 
 def _write_conditions(directory: bytes, record: Message) -> None:
     """Write record, and remove the records without conditions if it does not fit beside them."""
-    value = json.dumps(record).encode()
+    value = _encode_record(record)
     options = json.dumps(record | {"acknowledgementId": ""}).encode()
     name = _NAME_PREFIX + hashlib.sha256(options).hexdigest()[:16]  # Repeats share a name.
     for removable_name in (_MESSAGE_RECORD_NAME, _MERGE_RECORD_NAME, None):
