@@ -115,6 +115,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
 
+### [A request ID that got a conflict is applied later](bugs/reverted-replay-leaves-its-key-unused.md)
+
+- **Trigger:** A keyed commit exits 3 because its mount undid a replayed change. A later commit with that key is applied, and does not get the conflict.
+- **Cause:** The executor refuses that commit itself, and only storage records a key's result (C19).
+- **Suggested fix:** Send the reverted paths as preconditions. No fix was tried.
+- **Test:** `TestConflictOfARevertedReplayLeavesItsKeyUnused` in `test/writeback`, as an expected failure.
+
 ### [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
 - **Trigger:** A caller's source or target path leads through a bind mount of a subdirectory of a copy or of another executor's overlay. Or it leads through another executor's mount whose root has no mark: one of an earlier release, a copy without extended attributes, or one whose executor lacks `CAP_SYS_ADMIN` and whose run removed the mark.
@@ -164,6 +171,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
 
+### [A regenerable output conflicts with a concurrent build](bugs/rebuilt-output-conflicts-as-a-move.md)
+
+- **Trigger:** On the overlay backend, a run replaces a source, as `sed -i` does. It has also copied that source over a saved output with `cp -p`, or touched a saved output and then renamed it.
+- **Cause:** The output's access time is the only evidence of its origin, and the run has set it, so it counts as the moved source.
+- **Why no fix:** A real move leaves the same evidence, and must be saved.
+- **Test:** `TestRebuiltOutputConflictsAsAMove` in `test/writeback`, as expected failures.
+
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
@@ -212,6 +226,7 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 
 - A caller that cannot write the mount's root, or uses the Connect API directly, leaves no record of a call without a reply. So its [plain commit](bugs/plain-commit-after-an-unstored-request.md) can lack the first one's conditions,
   its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
+- A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
 - An excluded copy of a deleted file, or a file derived from it, [counts as its move](bugs/replaced-and-restored-moves-were-lost.md) and is saved.
 - Excluded entries [count against the limit on entries](bugs/excluded-file-counted-against-the-limit.md) in a commit that deletes a file.
 - A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) if recovery's scan failed, after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.

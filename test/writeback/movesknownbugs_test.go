@@ -31,3 +31,22 @@ func TestAmbiguousMoveIsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestRebuiltOutputConflictsAsAMove(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Overlay})
+	for name, script := range map[string]string{
+		"copied with the time of a source": "cp -p r build/o; sed -i s/9/x/ r",
+		"touched and rotated":              "sed -i s/nomatch/x/ r; touch build/o; mv build/o build/a; echo own > build/o",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, cluster, distinctTimesScript).setRules(moveRules)
+			r := w.mount(0, script)
+			w.change("echo upstream | tee build/o build/a")
+			expectedfailure.Run(t, "rebuilt-output-conflicts-as-a-move", `(?s)^other commits changed .*"build/[ao]": changed`, func() error {
+				_, err := r.client.Commit(t.Context(), r.Path, plain)
+				return err
+			})
+		})
+	}
+}
