@@ -108,6 +108,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Erasing every unknown workspace at a fence could erase the last copy of a file. A purge by a name that executors have cached was not tried.
 - **Test:** `TestWorkspaceWhoseCreationWasLostCannotBePurged` in `test/purge`, as an expected failure.
 
+### [An executor skips a purge that came between two losses](bugs/purge-between-two-overrides-is-skipped.md)
+
+- **Trigger:** An executor is down during two runs of `declare-lost`. The first loses a purge that it had seen, and another purge finishes between them at format version 2. Its cache keeps that content, and `remaining` does not name it.
+- **Cause:** Version 2 records no fence index with a purge, so it looks like one from before both losses (Q4, Q5).
+- **Suggested fix:** Let the executor record which purges it has erased. No fix was tried.
+- **Test:** `TestPurgeBetweenTwoFencesIsNotListedAtVersion2` in `internal/storage/state`, as an expected failure.
+
 ### [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.

@@ -44,14 +44,18 @@ func TestFenceChangesNothingAtVersion1(t *testing.T) {
 	require.True(t, batch.Empty(), "a replica of the first release writes nothing for this entry")
 }
 
+func applyFence(t *testing.T, c *statetest.Cluster) {
+	c.Advance(time.Second)
+	batch := c.DB.NewIndexedBatch()
+	require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()))
+	require.NoError(t, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+}
+
 func TestPurgesSinceTheNextFenceAreListedAgain(t *testing.T) {
 	c := statetest.New(t)
 	for _, name := range []string{"before", "between", "after"} {
 		if name != "before" {
-			c.Advance(time.Second)
-			batch := c.DB.NewIndexedBatch()
-			require.NoError(t, c.Machine.FenceHoldings(batch, c.GetIndex()))
-			require.NoError(t, errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+			applyFence(t, c)
 		}
 		c.Create(name)
 		finishPurge(t, c, name, 0)

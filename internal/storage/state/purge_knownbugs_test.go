@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -40,5 +41,27 @@ func TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded(t *testing.T) {
 	expectedfailure.Run(t, "expired-workspace-cannot-be-purged", `^workspace "w" does not exist`, func() error {
 		_, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
 		return err
+	})
+}
+
+func TestPurgeBetweenTwoFencesIsNotListedAtVersion2(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
+	c.Create("w")
+	applyFence(t, c)
+	finishPurge(t, c, "w", 0)
+	listPurges := func() []*pb.PurgeRecord {
+		response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{AfterIndex: c.GetIndex() + 100, FenceIndex: new(uint64(0))})
+		require.NoError(t, err)
+		require.False(t, response.IsIncomplete)
+		return response.Purges
+	}
+	require.Len(t, listPurges(), 1)
+	applyFence(t, c)
+	expectedfailure.Run(t, "purge-between-two-overrides-is-skipped", `^the list omits the purge`, func() error {
+		if len(listPurges()) == 0 {
+			return errors.New("the list omits the purge that followed the first fence")
+		}
+		return nil
 	})
 }
