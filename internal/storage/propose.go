@@ -81,6 +81,7 @@ func (s *service) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.
 	s.contention.addConflicts(command.GetCommit().GetWorkspaceId(), result.GetError().GetConflicts())
 	configuration, _ := s.replica.GetNewestConfiguration()
 	response := &pb.ProposeResponse{Result: result, MembershipChangeIndex: configuration.GetPosition().GetIndex(), DownMemberIds: s.replica.ListDownMembers()}
+	response.MayHaveLostChunks = s.mayHaveLostChunks()
 	if command.GetOpenMount() != nil && result.GetError() == nil {
 		response.CatchUp = s.readCatchUp(request, result)
 	}

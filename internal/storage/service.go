@@ -153,6 +153,7 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		TimeNs: time.Now().UnixNano(),
 		Clock:  global.GetClock(), FormatVersion: global.GetFormatVersion(), Settings: s.getSettings(), Padding: request.GetPadding(),
 		ErasedIndex: s.erasedIndex.Load(), HasFreeSpace: status.IsRecovered && !s.isDiskFull.Load(), FenceIndex: global.GetFenceIndex(),
+		MayHaveLostChunks: s.mayHaveLostChunks(),
 	}
 	if revocations := s.revocations.Load(); revocations != nil {
 		if response.RevocationIndex = revocations.index; request.KnownRevocationIndex != nil && request.GetKnownRevocationIndex() < revocations.index {

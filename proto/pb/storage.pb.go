@@ -152,8 +152,10 @@ type ProposeResponse struct {
 	MembershipChangeIndex uint64 `protobuf:"varint,3,opt,name=membership_change_index,json=membershipChangeIndex,proto3" json:"membership_change_index,omitempty"`
 	// The members that have not answered the leader within the election timeout. The client tries them last.
 	DownMemberIds []uint64 `protobuf:"varint,4,rep,packed,name=down_member_ids,json=downMemberIds,proto3" json:"down_member_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The cluster was restored, or members were declared lost, so a retained generation may reference a chunk that has no copy.
+	MayHaveLostChunks bool `protobuf:"varint,15,opt,name=may_have_lost_chunks,json=mayHaveLostChunks,proto3" json:"may_have_lost_chunks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProposeResponse) Reset() {
@@ -214,6 +216,111 @@ func (x *ProposeResponse) GetDownMemberIds() []uint64 {
 	return nil
 }
 
+func (x *ProposeResponse) GetMayHaveLostChunks() bool {
+	if x != nil {
+		return x.MayHaveLostChunks
+	}
+	return false
+}
+
+type ListLostChunksRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	WorkspaceId []byte                 `protobuf:"bytes,1,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// Concatenated.
+	Hashes        []byte `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLostChunksRequest) Reset() {
+	*x = ListLostChunksRequest{}
+	mi := &file_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLostChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLostChunksRequest) ProtoMessage() {}
+
+func (x *ListLostChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLostChunksRequest.ProtoReflect.Descriptor instead.
+func (*ListLostChunksRequest) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListLostChunksRequest) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *ListLostChunksRequest) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+type ListLostChunksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the request of which the node found no copy in the workspace.
+	Hashes        []byte `protobuf:"bytes,1,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLostChunksResponse) Reset() {
+	*x = ListLostChunksResponse{}
+	mi := &file_storage_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLostChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLostChunksResponse) ProtoMessage() {}
+
+func (x *ListLostChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_storage_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLostChunksResponse.ProtoReflect.Descriptor instead.
+func (*ListLostChunksResponse) Descriptor() ([]byte, []int) {
+	return file_storage_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListLostChunksResponse) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type ReserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReservationId []byte                 `protobuf:"bytes,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
@@ -234,7 +341,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +353,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[2]
+	mi := &file_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +366,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{2}
+	return file_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReserveRequest) GetReservationId() []byte {
@@ -322,7 +429,7 @@ type PendingAppend struct {
 
 func (x *PendingAppend) Reset() {
 	*x = PendingAppend{}
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +441,7 @@ func (x *PendingAppend) String() string {
 func (*PendingAppend) ProtoMessage() {}
 
 func (x *PendingAppend) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[3]
+	mi := &file_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +454,7 @@ func (x *PendingAppend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingAppend.ProtoReflect.Descriptor instead.
 func (*PendingAppend) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{3}
+	return file_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingAppend) GetPath() []byte {
@@ -373,7 +480,7 @@ type ReleaseReservationRequest struct {
 
 func (x *ReleaseReservationRequest) Reset() {
 	*x = ReleaseReservationRequest{}
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +492,7 @@ func (x *ReleaseReservationRequest) String() string {
 func (*ReleaseReservationRequest) ProtoMessage() {}
 
 func (x *ReleaseReservationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[4]
+	mi := &file_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +505,7 @@ func (x *ReleaseReservationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{4}
+	return file_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReleaseReservationRequest) GetReservationId() []byte {
@@ -416,7 +523,7 @@ type ReleaseReservationResponse struct {
 
 func (x *ReleaseReservationResponse) Reset() {
 	*x = ReleaseReservationResponse{}
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +535,7 @@ func (x *ReleaseReservationResponse) String() string {
 func (*ReleaseReservationResponse) ProtoMessage() {}
 
 func (x *ReleaseReservationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[5]
+	mi := &file_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +548,7 @@ func (x *ReleaseReservationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReservationResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseReservationResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{5}
+	return file_storage_proto_rawDescGZIP(), []int{7}
 }
 
 // Reads the newest generation of an open mount's workspace, without a log entry.
@@ -456,7 +563,7 @@ type ReadHeadRequest struct {
 
 func (x *ReadHeadRequest) Reset() {
 	*x = ReadHeadRequest{}
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +575,7 @@ func (x *ReadHeadRequest) String() string {
 func (*ReadHeadRequest) ProtoMessage() {}
 
 func (x *ReadHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[6]
+	mi := &file_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +588,7 @@ func (x *ReadHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadRequest.ProtoReflect.Descriptor instead.
 func (*ReadHeadRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{6}
+	return file_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadHeadRequest) GetMountId() []byte {
@@ -509,7 +616,7 @@ type ReadHeadResponse struct {
 
 func (x *ReadHeadResponse) Reset() {
 	*x = ReadHeadResponse{}
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +628,7 @@ func (x *ReadHeadResponse) String() string {
 func (*ReadHeadResponse) ProtoMessage() {}
 
 func (x *ReadHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[7]
+	mi := &file_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +641,7 @@ func (x *ReadHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHeadResponse.ProtoReflect.Descriptor instead.
 func (*ReadHeadResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{7}
+	return file_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadHeadResponse) GetHead() *Result {
@@ -561,7 +668,7 @@ type GetWorkspaceRequest struct {
 
 func (x *GetWorkspaceRequest) Reset() {
 	*x = GetWorkspaceRequest{}
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +680,7 @@ func (x *GetWorkspaceRequest) String() string {
 func (*GetWorkspaceRequest) ProtoMessage() {}
 
 func (x *GetWorkspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[8]
+	mi := &file_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +693,7 @@ func (x *GetWorkspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetWorkspaceRequest.ProtoReflect.Descriptor instead.
 func (*GetWorkspaceRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{8}
+	return file_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetWorkspaceRequest) GetWorkspace() string {
@@ -618,7 +725,7 @@ type ListWorkspacesRequest struct {
 
 func (x *ListWorkspacesRequest) Reset() {
 	*x = ListWorkspacesRequest{}
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +737,7 @@ func (x *ListWorkspacesRequest) String() string {
 func (*ListWorkspacesRequest) ProtoMessage() {}
 
 func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[9]
+	mi := &file_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +750,7 @@ func (x *ListWorkspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{9}
+	return file_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListWorkspacesRequest) GetAfter() string {
@@ -684,7 +791,7 @@ type ListWorkspacesResponse struct {
 
 func (x *ListWorkspacesResponse) Reset() {
 	*x = ListWorkspacesResponse{}
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +803,7 @@ func (x *ListWorkspacesResponse) String() string {
 func (*ListWorkspacesResponse) ProtoMessage() {}
 
 func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[10]
+	mi := &file_storage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +816,7 @@ func (x *ListWorkspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkspacesResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkspacesResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{10}
+	return file_storage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListWorkspacesResponse) GetWorkspaces() []*WorkspaceInfo {
@@ -740,7 +847,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +859,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[11]
+	mi := &file_storage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +872,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{11}
+	return file_storage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLogRequest) GetWorkspace() string {
@@ -807,7 +914,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +926,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[12]
+	mi := &file_storage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +939,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{12}
+	return file_storage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadLogResponse) GetGenerations() []*GenerationInfo {
@@ -871,7 +978,7 @@ type ReadManifestRequest struct {
 
 func (x *ReadManifestRequest) Reset() {
 	*x = ReadManifestRequest{}
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +990,7 @@ func (x *ReadManifestRequest) String() string {
 func (*ReadManifestRequest) ProtoMessage() {}
 
 func (x *ReadManifestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[13]
+	mi := &file_storage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1003,7 @@ func (x *ReadManifestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManifestRequest.ProtoReflect.Descriptor instead.
 func (*ReadManifestRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{13}
+	return file_storage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadManifestRequest) GetMinIndex() uint64 {
@@ -969,7 +1076,7 @@ type ReadManifestPartRequest struct {
 
 func (x *ReadManifestPartRequest) Reset() {
 	*x = ReadManifestPartRequest{}
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1088,7 @@ func (x *ReadManifestPartRequest) String() string {
 func (*ReadManifestPartRequest) ProtoMessage() {}
 
 func (x *ReadManifestPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[14]
+	mi := &file_storage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1101,7 @@ func (x *ReadManifestPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadManifestPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadManifestPartRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{14}
+	return file_storage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadManifestPartRequest) GetMinIndex() uint64 {
@@ -1046,7 +1153,7 @@ type ManifestPage struct {
 
 func (x *ManifestPage) Reset() {
 	*x = ManifestPage{}
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1165,7 @@ func (x *ManifestPage) String() string {
 func (*ManifestPage) ProtoMessage() {}
 
 func (x *ManifestPage) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[15]
+	mi := &file_storage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1178,7 @@ func (x *ManifestPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManifestPage.ProtoReflect.Descriptor instead.
 func (*ManifestPage) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{15}
+	return file_storage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ManifestPage) GetEntries() []*Entry {
@@ -1115,7 +1222,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1234,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[16]
+	mi := &file_storage_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1247,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{16}
+	return file_storage_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadEntriesRequest) GetMinIndex() uint64 {
@@ -1189,7 +1296,7 @@ type HeadEntry struct {
 
 func (x *HeadEntry) Reset() {
 	*x = HeadEntry{}
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1308,7 @@ func (x *HeadEntry) String() string {
 func (*HeadEntry) ProtoMessage() {}
 
 func (x *HeadEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[17]
+	mi := &file_storage_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1321,7 @@ func (x *HeadEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadEntry.ProtoReflect.Descriptor instead.
 func (*HeadEntry) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{17}
+	return file_storage_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeadEntry) GetEntry() *Entry {
@@ -1273,7 +1380,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1392,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[18]
+	mi := &file_storage_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1405,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{18}
+	return file_storage_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadEntriesResponse) GetIndex() uint64 {
@@ -1346,7 +1453,7 @@ type LookupRequestRequest struct {
 
 func (x *LookupRequestRequest) Reset() {
 	*x = LookupRequestRequest{}
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1465,7 @@ func (x *LookupRequestRequest) String() string {
 func (*LookupRequestRequest) ProtoMessage() {}
 
 func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[19]
+	mi := &file_storage_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1478,7 @@ func (x *LookupRequestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequestRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{19}
+	return file_storage_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupRequestRequest) GetCommand() *Command {
@@ -1391,7 +1498,7 @@ type LookupRequestResponse struct {
 
 func (x *LookupRequestResponse) Reset() {
 	*x = LookupRequestResponse{}
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1510,7 @@ func (x *LookupRequestResponse) String() string {
 func (*LookupRequestResponse) ProtoMessage() {}
 
 func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[20]
+	mi := &file_storage_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1523,7 @@ func (x *LookupRequestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequestResponse.ProtoReflect.Descriptor instead.
 func (*LookupRequestResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{20}
+	return file_storage_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LookupRequestResponse) GetResult() *Result {
@@ -1436,7 +1543,7 @@ type ListOpenMountsRequest struct {
 
 func (x *ListOpenMountsRequest) Reset() {
 	*x = ListOpenMountsRequest{}
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1555,7 @@ func (x *ListOpenMountsRequest) String() string {
 func (*ListOpenMountsRequest) ProtoMessage() {}
 
 func (x *ListOpenMountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[21]
+	mi := &file_storage_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1568,7 @@ func (x *ListOpenMountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenMountsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenMountsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{21}
+	return file_storage_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListOpenMountsRequest) GetAfter() []byte {
@@ -1485,7 +1592,7 @@ type OpenMountInfo struct {
 
 func (x *OpenMountInfo) Reset() {
 	*x = OpenMountInfo{}
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1604,7 @@ func (x *OpenMountInfo) String() string {
 func (*OpenMountInfo) ProtoMessage() {}
 
 func (x *OpenMountInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[22]
+	mi := &file_storage_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1617,7 @@ func (x *OpenMountInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenMountInfo.ProtoReflect.Descriptor instead.
 func (*OpenMountInfo) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{22}
+	return file_storage_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OpenMountInfo) GetMountId() []byte {
@@ -1565,7 +1672,7 @@ type ListOpenMountsResponse struct {
 
 func (x *ListOpenMountsResponse) Reset() {
 	*x = ListOpenMountsResponse{}
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1684,7 @@ func (x *ListOpenMountsResponse) String() string {
 func (*ListOpenMountsResponse) ProtoMessage() {}
 
 func (x *ListOpenMountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[23]
+	mi := &file_storage_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1697,7 @@ func (x *ListOpenMountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenMountsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenMountsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{23}
+	return file_storage_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListOpenMountsResponse) GetMounts() []*OpenMountInfo {
@@ -1617,7 +1724,7 @@ type ReportInstanceRequest struct {
 
 func (x *ReportInstanceRequest) Reset() {
 	*x = ReportInstanceRequest{}
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1736,7 @@ func (x *ReportInstanceRequest) String() string {
 func (*ReportInstanceRequest) ProtoMessage() {}
 
 func (x *ReportInstanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[24]
+	mi := &file_storage_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1749,7 @@ func (x *ReportInstanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportInstanceRequest.ProtoReflect.Descriptor instead.
 func (*ReportInstanceRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{24}
+	return file_storage_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReportInstanceRequest) GetInstance() string {
@@ -1664,7 +1771,7 @@ type ReportInstanceResponse struct {
 
 func (x *ReportInstanceResponse) Reset() {
 	*x = ReportInstanceResponse{}
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1783,7 @@ func (x *ReportInstanceResponse) String() string {
 func (*ReportInstanceResponse) ProtoMessage() {}
 
 func (x *ReportInstanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[25]
+	mi := &file_storage_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1796,7 @@ func (x *ReportInstanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportInstanceResponse.ProtoReflect.Descriptor instead.
 func (*ReportInstanceResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{25}
+	return file_storage_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReportInstanceResponse) GetOtherInstance() string {
@@ -1714,7 +1821,7 @@ type ListContendedPathsRequest struct {
 
 func (x *ListContendedPathsRequest) Reset() {
 	*x = ListContendedPathsRequest{}
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1833,7 @@ func (x *ListContendedPathsRequest) String() string {
 func (*ListContendedPathsRequest) ProtoMessage() {}
 
 func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[26]
+	mi := &file_storage_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1846,7 @@ func (x *ListContendedPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendedPathsRequest.ProtoReflect.Descriptor instead.
 func (*ListContendedPathsRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{26}
+	return file_storage_proto_rawDescGZIP(), []int{28}
 }
 
 type ContendedPath struct {
@@ -1754,7 +1861,7 @@ type ContendedPath struct {
 
 func (x *ContendedPath) Reset() {
 	*x = ContendedPath{}
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1873,7 @@ func (x *ContendedPath) String() string {
 func (*ContendedPath) ProtoMessage() {}
 
 func (x *ContendedPath) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[27]
+	mi := &file_storage_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1886,7 @@ func (x *ContendedPath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContendedPath.ProtoReflect.Descriptor instead.
 func (*ContendedPath) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{27}
+	return file_storage_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ContendedPath) GetWorkspace() string {
@@ -1819,7 +1926,7 @@ type ListContendedPathsResponse struct {
 
 func (x *ListContendedPathsResponse) Reset() {
 	*x = ListContendedPathsResponse{}
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1938,7 @@ func (x *ListContendedPathsResponse) String() string {
 func (*ListContendedPathsResponse) ProtoMessage() {}
 
 func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[28]
+	mi := &file_storage_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1951,7 @@ func (x *ListContendedPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListContendedPathsResponse.ProtoReflect.Descriptor instead.
 func (*ListContendedPathsResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{28}
+	return file_storage_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListContendedPathsResponse) GetPaths() []*ContendedPath {
@@ -1874,7 +1981,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_storage_proto_msgTypes[29]
+	mi := &file_storage_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1993,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[29]
+	mi := &file_storage_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2006,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{29}
+	return file_storage_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetNodeStatusRequest) GetKnownLeaderId() uint64 {
@@ -1968,14 +2075,16 @@ type GetNodeStatusResponse struct {
 	// As the leader, this node would have the free space to accept commits.
 	HasFreeSpace bool `protobuf:"varint,21,opt,name=has_free_space,json=hasFreeSpace,proto3" json:"has_free_space,omitempty"`
 	// GlobalRecord.fence_index. When it rises, later log indexes and terms may have been used before, by entries that were lost.
-	FenceIndex    uint64 `protobuf:"varint,22,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceIndex uint64 `protobuf:"varint,22,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	// As in ProposeResponse.
+	MayHaveLostChunks bool `protobuf:"varint,35,opt,name=may_have_lost_chunks,json=mayHaveLostChunks,proto3" json:"may_have_lost_chunks,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_storage_proto_msgTypes[30]
+	mi := &file_storage_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2096,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[30]
+	mi := &file_storage_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2109,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{30}
+	return file_storage_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetNodeStatusResponse) GetNode() *NodeStatus {
@@ -2108,6 +2217,13 @@ func (x *GetNodeStatusResponse) GetFenceIndex() uint64 {
 	return 0
 }
 
+func (x *GetNodeStatusResponse) GetMayHaveLostChunks() bool {
+	if x != nil {
+		return x.MayHaveLostChunks
+	}
+	return false
+}
+
 type CollectRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all workspaces.
@@ -2118,7 +2234,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_storage_proto_msgTypes[31]
+	mi := &file_storage_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2246,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[31]
+	mi := &file_storage_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2259,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{31}
+	return file_storage_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CollectRequest) GetWorkspace() string {
@@ -2162,7 +2278,7 @@ type CollectResponse struct {
 
 func (x *CollectResponse) Reset() {
 	*x = CollectResponse{}
-	mi := &file_storage_proto_msgTypes[32]
+	mi := &file_storage_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2290,7 @@ func (x *CollectResponse) String() string {
 func (*CollectResponse) ProtoMessage() {}
 
 func (x *CollectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[32]
+	mi := &file_storage_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2303,7 @@ func (x *CollectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectResponse.ProtoReflect.Descriptor instead.
 func (*CollectResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{32}
+	return file_storage_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CollectResponse) GetFreedBytes() int64 {
@@ -2207,7 +2323,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_storage_proto_msgTypes[33]
+	mi := &file_storage_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2335,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[33]
+	mi := &file_storage_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2348,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{33}
+	return file_storage_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerifyRequest) GetWorkspace() string {
@@ -2251,7 +2367,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_storage_proto_msgTypes[34]
+	mi := &file_storage_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2379,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[34]
+	mi := &file_storage_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2392,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{34}
+	return file_storage_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyResponse) GetProblems() []string {
@@ -2295,7 +2411,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_storage_proto_msgTypes[35]
+	mi := &file_storage_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2423,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[35]
+	mi := &file_storage_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2436,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{35}
+	return file_storage_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AddMemberRequest) GetMember() *Member {
@@ -2339,7 +2455,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_storage_proto_msgTypes[36]
+	mi := &file_storage_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2467,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[36]
+	mi := &file_storage_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2480,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{36}
+	return file_storage_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2382,7 +2498,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_storage_proto_msgTypes[37]
+	mi := &file_storage_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2510,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[37]
+	mi := &file_storage_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2523,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{37}
+	return file_storage_proto_rawDescGZIP(), []int{39}
 }
 
 type MembershipProgress struct {
@@ -2421,7 +2537,7 @@ type MembershipProgress struct {
 
 func (x *MembershipProgress) Reset() {
 	*x = MembershipProgress{}
-	mi := &file_storage_proto_msgTypes[38]
+	mi := &file_storage_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2549,7 @@ func (x *MembershipProgress) String() string {
 func (*MembershipProgress) ProtoMessage() {}
 
 func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_storage_proto_msgTypes[38]
+	mi := &file_storage_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2562,7 @@ func (x *MembershipProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipProgress.ProtoReflect.Descriptor instead.
 func (*MembershipProgress) Descriptor() ([]byte, []int) {
-	return file_storage_proto_rawDescGZIP(), []int{38}
+	return file_storage_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MembershipProgress) GetMembership() *Membership {
@@ -2472,12 +2588,18 @@ const file_storage_proto_rawDesc = "" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x12.\n" +
 	"\x13cached_workspace_id\x18\x02 \x01(\fR\x11cachedWorkspaceId\x12+\n" +
 	"\x11cached_generation\x18\x03 \x01(\x04R\x10cachedGeneration\x12#\n" +
-	"\ris_withdrawal\x18\x04 \x01(\bR\fisWithdrawal\"\xd0\x01\n" +
+	"\ris_withdrawal\x18\x04 \x01(\bR\fisWithdrawal\"\x81\x02\n" +
 	"\x0fProposeResponse\x12)\n" +
 	"\x06result\x18\x01 \x01(\v2\x11.snapws.v1.ResultR\x06result\x122\n" +
 	"\bcatch_up\x18\x02 \x01(\v2\x17.snapws.v1.ManifestPageR\acatchUp\x126\n" +
 	"\x17membership_change_index\x18\x03 \x01(\x04R\x15membershipChangeIndex\x12&\n" +
-	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\"\xca\x02\n" +
+	"\x0fdown_member_ids\x18\x04 \x03(\x04R\rdownMemberIds\x12/\n" +
+	"\x14may_have_lost_chunks\x18\x0f \x01(\bR\x11mayHaveLostChunks\"R\n" +
+	"\x15ListLostChunksRequest\x12!\n" +
+	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"0\n" +
+	"\x16ListLostChunksResponse\x12\x16\n" +
+	"\x06hashes\x18\x01 \x01(\fR\x06hashes\"\xca\x02\n" +
 	"\x0eReserveRequest\x12%\n" +
 	"\x0ereservation_id\x18\x01 \x01(\fR\rreservationId\x121\n" +
 	"\x04read\x18\x02 \x01(\v2\x1d.snapws.v1.ReadEntriesRequestR\x04read\x120\n" +
@@ -2607,7 +2729,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x16known_membership_index\x18\x04 \x01(\x04R\x14knownMembershipIndex\x12*\n" +
 	"\x11known_fence_index\x18\x05 \x01(\x04R\x0fknownFenceIndex\x12'\n" +
 	"\x0fis_linearizable\x18\x06 \x01(\bR\x0eisLinearizableB\x19\n" +
-	"\x17_known_revocation_index\"\xb6\x04\n" +
+	"\x17_known_revocation_index\"\xe7\x04\n" +
 	"\x15GetNodeStatusResponse\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x15.snapws.v1.NodeStatusR\x04node\x125\n" +
 	"\n" +
@@ -2627,7 +2749,8 @@ const file_storage_proto_rawDesc = "" +
 	"\ferased_index\x18\x14 \x01(\x04R\verasedIndex\x12$\n" +
 	"\x0ehas_free_space\x18\x15 \x01(\bR\fhasFreeSpace\x12\x1f\n" +
 	"\vfence_index\x18\x16 \x01(\x04R\n" +
-	"fenceIndex\".\n" +
+	"fenceIndex\x12/\n" +
+	"\x14may_have_lost_chunks\x18# \x01(\bR\x11mayHaveLostChunks\".\n" +
 	"\x0eCollectRequest\x12\x1c\n" +
 	"\tworkspace\x18\x01 \x01(\tR\tworkspace\"2\n" +
 	"\x0fCollectResponse\x12\x1f\n" +
@@ -2651,7 +2774,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0fReservationKind\x12 \n" +
 	"\x1cRESERVATION_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RESERVATION_KIND_RERUN\x10\x01\x12\x1c\n" +
-	"\x18RESERVATION_KIND_RESTORE\x10\x022\x9f\x11\n" +
+	"\x18RESERVATION_KIND_RESTORE\x10\x022\xf6\x11\n" +
 	"\x0eStorageService\x12@\n" +
 	"\aPropose\x12\x19.snapws.v1.ProposeRequest\x1a\x1a.snapws.v1.ProposeResponse\x12D\n" +
 	"\aReserve\x12\x19.snapws.v1.ReserveRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12a\n" +
@@ -2666,7 +2789,8 @@ const file_storage_proto_rawDesc = "" +
 	"\vReadEntries\x12\x1d.snapws.v1.ReadEntriesRequest\x1a\x1e.snapws.v1.ReadEntriesResponse\x12C\n" +
 	"\bReadHead\x12\x1a.snapws.v1.ReadHeadRequest\x1a\x1b.snapws.v1.ReadHeadResponse\x12R\n" +
 	"\rLookupRequest\x12\x1f.snapws.v1.LookupRequestRequest\x1a .snapws.v1.LookupRequestResponse\x12U\n" +
-	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12X\n" +
+	"\x0eListOpenMounts\x12 .snapws.v1.ListOpenMountsRequest\x1a!.snapws.v1.ListOpenMountsResponse\x12U\n" +
+	"\x0eListLostChunks\x12 .snapws.v1.ListLostChunksRequest\x1a!.snapws.v1.ListLostChunksResponse\x12X\n" +
 	"\x0fListCheckpoints\x12!.snapws.v1.ListCheckpointsRequest\x1a\".snapws.v1.ListCheckpointsResponse\x12g\n" +
 	"\x14FindCommittedChanges\x12&.snapws.v1.FindCommittedChangesRequest\x1a'.snapws.v1.FindCommittedChangesResponse\x12a\n" +
 	"\x12ListContendedPaths\x12$.snapws.v1.ListContendedPathsRequest\x1a%.snapws.v1.ListContendedPathsResponse\x12U\n" +
@@ -2696,166 +2820,170 @@ func file_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_storage_proto_goTypes = []any{
 	(ReservationKind)(0),                 // 0: snapws.v1.ReservationKind
 	(*ProposeRequest)(nil),               // 1: snapws.v1.ProposeRequest
 	(*ProposeResponse)(nil),              // 2: snapws.v1.ProposeResponse
-	(*ReserveRequest)(nil),               // 3: snapws.v1.ReserveRequest
-	(*PendingAppend)(nil),                // 4: snapws.v1.PendingAppend
-	(*ReleaseReservationRequest)(nil),    // 5: snapws.v1.ReleaseReservationRequest
-	(*ReleaseReservationResponse)(nil),   // 6: snapws.v1.ReleaseReservationResponse
-	(*ReadHeadRequest)(nil),              // 7: snapws.v1.ReadHeadRequest
-	(*ReadHeadResponse)(nil),             // 8: snapws.v1.ReadHeadResponse
-	(*GetWorkspaceRequest)(nil),          // 9: snapws.v1.GetWorkspaceRequest
-	(*ListWorkspacesRequest)(nil),        // 10: snapws.v1.ListWorkspacesRequest
-	(*ListWorkspacesResponse)(nil),       // 11: snapws.v1.ListWorkspacesResponse
-	(*ReadLogRequest)(nil),               // 12: snapws.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),              // 13: snapws.v1.ReadLogResponse
-	(*ReadManifestRequest)(nil),          // 14: snapws.v1.ReadManifestRequest
-	(*ReadManifestPartRequest)(nil),      // 15: snapws.v1.ReadManifestPartRequest
-	(*ManifestPage)(nil),                 // 16: snapws.v1.ManifestPage
-	(*ReadEntriesRequest)(nil),           // 17: snapws.v1.ReadEntriesRequest
-	(*HeadEntry)(nil),                    // 18: snapws.v1.HeadEntry
-	(*ReadEntriesResponse)(nil),          // 19: snapws.v1.ReadEntriesResponse
-	(*LookupRequestRequest)(nil),         // 20: snapws.v1.LookupRequestRequest
-	(*LookupRequestResponse)(nil),        // 21: snapws.v1.LookupRequestResponse
-	(*ListOpenMountsRequest)(nil),        // 22: snapws.v1.ListOpenMountsRequest
-	(*OpenMountInfo)(nil),                // 23: snapws.v1.OpenMountInfo
-	(*ListOpenMountsResponse)(nil),       // 24: snapws.v1.ListOpenMountsResponse
-	(*ReportInstanceRequest)(nil),        // 25: snapws.v1.ReportInstanceRequest
-	(*ReportInstanceResponse)(nil),       // 26: snapws.v1.ReportInstanceResponse
-	(*ListContendedPathsRequest)(nil),    // 27: snapws.v1.ListContendedPathsRequest
-	(*ContendedPath)(nil),                // 28: snapws.v1.ContendedPath
-	(*ListContendedPathsResponse)(nil),   // 29: snapws.v1.ListContendedPathsResponse
-	(*GetNodeStatusRequest)(nil),         // 30: snapws.v1.GetNodeStatusRequest
-	(*GetNodeStatusResponse)(nil),        // 31: snapws.v1.GetNodeStatusResponse
-	(*CollectRequest)(nil),               // 32: snapws.v1.CollectRequest
-	(*CollectResponse)(nil),              // 33: snapws.v1.CollectResponse
-	(*VerifyRequest)(nil),                // 34: snapws.v1.VerifyRequest
-	(*VerifyResponse)(nil),               // 35: snapws.v1.VerifyResponse
-	(*AddMemberRequest)(nil),             // 36: snapws.v1.AddMemberRequest
-	(*RemoveMemberRequest)(nil),          // 37: snapws.v1.RemoveMemberRequest
-	(*RevokeResponse)(nil),               // 38: snapws.v1.RevokeResponse
-	(*MembershipProgress)(nil),           // 39: snapws.v1.MembershipProgress
-	nil,                                  // 40: snapws.v1.HeadEntry.LabelsEntry
-	nil,                                  // 41: snapws.v1.OpenMountInfo.LabelsEntry
-	(*Command)(nil),                      // 42: snapws.v1.Command
-	(*Result)(nil),                       // 43: snapws.v1.Result
-	(*Precondition)(nil),                 // 44: snapws.v1.Precondition
-	(*WorkspaceInfo)(nil),                // 45: snapws.v1.WorkspaceInfo
-	(*GenerationInfo)(nil),               // 46: snapws.v1.GenerationInfo
-	(*Entry)(nil),                        // 47: snapws.v1.Entry
-	(*InlineChunk)(nil),                  // 48: snapws.v1.InlineChunk
-	(*NodeStatus)(nil),                   // 49: snapws.v1.NodeStatus
-	(*Membership)(nil),                   // 50: snapws.v1.Membership
-	(*MemberSettings)(nil),               // 51: snapws.v1.MemberSettings
-	(*Member)(nil),                       // 52: snapws.v1.Member
-	(*PollChangesRequest)(nil),           // 53: snapws.v1.PollChangesRequest
-	(*ReadPathRequest)(nil),              // 54: snapws.v1.ReadPathRequest
-	(*ListCheckpointsRequest)(nil),       // 55: snapws.v1.ListCheckpointsRequest
-	(*FindCommittedChangesRequest)(nil),  // 56: snapws.v1.FindCommittedChangesRequest
-	(*ListUsageRequest)(nil),             // 57: snapws.v1.ListUsageRequest
-	(*PurgeRequest)(nil),                 // 58: snapws.v1.PurgeRequest
-	(*ListContentHoldersRequest)(nil),    // 59: snapws.v1.ListContentHoldersRequest
-	(*ListPurgesRequest)(nil),            // 60: snapws.v1.ListPurgesRequest
-	(*RevokeIdentity)(nil),               // 61: snapws.v1.RevokeIdentity
-	(*PackedEntries)(nil),                // 62: snapws.v1.PackedEntries
-	(*PollChangesResponse)(nil),          // 63: snapws.v1.PollChangesResponse
-	(*ReadPathResponse)(nil),             // 64: snapws.v1.ReadPathResponse
-	(*ListCheckpointsResponse)(nil),      // 65: snapws.v1.ListCheckpointsResponse
-	(*FindCommittedChangesResponse)(nil), // 66: snapws.v1.FindCommittedChangesResponse
-	(*ListUsageResponse)(nil),            // 67: snapws.v1.ListUsageResponse
-	(*PurgePlan)(nil),                    // 68: snapws.v1.PurgePlan
-	(*PurgeResponse)(nil),                // 69: snapws.v1.PurgeResponse
-	(*ListPurgesResponse)(nil),           // 70: snapws.v1.ListPurgesResponse
+	(*ListLostChunksRequest)(nil),        // 3: snapws.v1.ListLostChunksRequest
+	(*ListLostChunksResponse)(nil),       // 4: snapws.v1.ListLostChunksResponse
+	(*ReserveRequest)(nil),               // 5: snapws.v1.ReserveRequest
+	(*PendingAppend)(nil),                // 6: snapws.v1.PendingAppend
+	(*ReleaseReservationRequest)(nil),    // 7: snapws.v1.ReleaseReservationRequest
+	(*ReleaseReservationResponse)(nil),   // 8: snapws.v1.ReleaseReservationResponse
+	(*ReadHeadRequest)(nil),              // 9: snapws.v1.ReadHeadRequest
+	(*ReadHeadResponse)(nil),             // 10: snapws.v1.ReadHeadResponse
+	(*GetWorkspaceRequest)(nil),          // 11: snapws.v1.GetWorkspaceRequest
+	(*ListWorkspacesRequest)(nil),        // 12: snapws.v1.ListWorkspacesRequest
+	(*ListWorkspacesResponse)(nil),       // 13: snapws.v1.ListWorkspacesResponse
+	(*ReadLogRequest)(nil),               // 14: snapws.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),              // 15: snapws.v1.ReadLogResponse
+	(*ReadManifestRequest)(nil),          // 16: snapws.v1.ReadManifestRequest
+	(*ReadManifestPartRequest)(nil),      // 17: snapws.v1.ReadManifestPartRequest
+	(*ManifestPage)(nil),                 // 18: snapws.v1.ManifestPage
+	(*ReadEntriesRequest)(nil),           // 19: snapws.v1.ReadEntriesRequest
+	(*HeadEntry)(nil),                    // 20: snapws.v1.HeadEntry
+	(*ReadEntriesResponse)(nil),          // 21: snapws.v1.ReadEntriesResponse
+	(*LookupRequestRequest)(nil),         // 22: snapws.v1.LookupRequestRequest
+	(*LookupRequestResponse)(nil),        // 23: snapws.v1.LookupRequestResponse
+	(*ListOpenMountsRequest)(nil),        // 24: snapws.v1.ListOpenMountsRequest
+	(*OpenMountInfo)(nil),                // 25: snapws.v1.OpenMountInfo
+	(*ListOpenMountsResponse)(nil),       // 26: snapws.v1.ListOpenMountsResponse
+	(*ReportInstanceRequest)(nil),        // 27: snapws.v1.ReportInstanceRequest
+	(*ReportInstanceResponse)(nil),       // 28: snapws.v1.ReportInstanceResponse
+	(*ListContendedPathsRequest)(nil),    // 29: snapws.v1.ListContendedPathsRequest
+	(*ContendedPath)(nil),                // 30: snapws.v1.ContendedPath
+	(*ListContendedPathsResponse)(nil),   // 31: snapws.v1.ListContendedPathsResponse
+	(*GetNodeStatusRequest)(nil),         // 32: snapws.v1.GetNodeStatusRequest
+	(*GetNodeStatusResponse)(nil),        // 33: snapws.v1.GetNodeStatusResponse
+	(*CollectRequest)(nil),               // 34: snapws.v1.CollectRequest
+	(*CollectResponse)(nil),              // 35: snapws.v1.CollectResponse
+	(*VerifyRequest)(nil),                // 36: snapws.v1.VerifyRequest
+	(*VerifyResponse)(nil),               // 37: snapws.v1.VerifyResponse
+	(*AddMemberRequest)(nil),             // 38: snapws.v1.AddMemberRequest
+	(*RemoveMemberRequest)(nil),          // 39: snapws.v1.RemoveMemberRequest
+	(*RevokeResponse)(nil),               // 40: snapws.v1.RevokeResponse
+	(*MembershipProgress)(nil),           // 41: snapws.v1.MembershipProgress
+	nil,                                  // 42: snapws.v1.HeadEntry.LabelsEntry
+	nil,                                  // 43: snapws.v1.OpenMountInfo.LabelsEntry
+	(*Command)(nil),                      // 44: snapws.v1.Command
+	(*Result)(nil),                       // 45: snapws.v1.Result
+	(*Precondition)(nil),                 // 46: snapws.v1.Precondition
+	(*WorkspaceInfo)(nil),                // 47: snapws.v1.WorkspaceInfo
+	(*GenerationInfo)(nil),               // 48: snapws.v1.GenerationInfo
+	(*Entry)(nil),                        // 49: snapws.v1.Entry
+	(*InlineChunk)(nil),                  // 50: snapws.v1.InlineChunk
+	(*NodeStatus)(nil),                   // 51: snapws.v1.NodeStatus
+	(*Membership)(nil),                   // 52: snapws.v1.Membership
+	(*MemberSettings)(nil),               // 53: snapws.v1.MemberSettings
+	(*Member)(nil),                       // 54: snapws.v1.Member
+	(*PollChangesRequest)(nil),           // 55: snapws.v1.PollChangesRequest
+	(*ReadPathRequest)(nil),              // 56: snapws.v1.ReadPathRequest
+	(*ListCheckpointsRequest)(nil),       // 57: snapws.v1.ListCheckpointsRequest
+	(*FindCommittedChangesRequest)(nil),  // 58: snapws.v1.FindCommittedChangesRequest
+	(*ListUsageRequest)(nil),             // 59: snapws.v1.ListUsageRequest
+	(*PurgeRequest)(nil),                 // 60: snapws.v1.PurgeRequest
+	(*ListContentHoldersRequest)(nil),    // 61: snapws.v1.ListContentHoldersRequest
+	(*ListPurgesRequest)(nil),            // 62: snapws.v1.ListPurgesRequest
+	(*RevokeIdentity)(nil),               // 63: snapws.v1.RevokeIdentity
+	(*PackedEntries)(nil),                // 64: snapws.v1.PackedEntries
+	(*PollChangesResponse)(nil),          // 65: snapws.v1.PollChangesResponse
+	(*ReadPathResponse)(nil),             // 66: snapws.v1.ReadPathResponse
+	(*ListCheckpointsResponse)(nil),      // 67: snapws.v1.ListCheckpointsResponse
+	(*FindCommittedChangesResponse)(nil), // 68: snapws.v1.FindCommittedChangesResponse
+	(*ListUsageResponse)(nil),            // 69: snapws.v1.ListUsageResponse
+	(*PurgePlan)(nil),                    // 70: snapws.v1.PurgePlan
+	(*PurgeResponse)(nil),                // 71: snapws.v1.PurgeResponse
+	(*ListPurgesResponse)(nil),           // 72: snapws.v1.ListPurgesResponse
 }
 var file_storage_proto_depIdxs = []int32{
-	42, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
-	43, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
-	16, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	17, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
-	4,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
+	44, // 0: snapws.v1.ProposeRequest.command:type_name -> snapws.v1.Command
+	45, // 1: snapws.v1.ProposeResponse.result:type_name -> snapws.v1.Result
+	18, // 2: snapws.v1.ProposeResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	19, // 3: snapws.v1.ReserveRequest.read:type_name -> snapws.v1.ReadEntriesRequest
+	6,  // 4: snapws.v1.ReserveRequest.append:type_name -> snapws.v1.PendingAppend
 	0,  // 5: snapws.v1.ReserveRequest.kind:type_name -> snapws.v1.ReservationKind
-	44, // 6: snapws.v1.ReserveRequest.globs:type_name -> snapws.v1.Precondition
-	43, // 7: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
-	16, // 8: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
-	45, // 9: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
-	46, // 10: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
-	47, // 11: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
-	48, // 12: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
-	47, // 13: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
-	40, // 14: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
-	18, // 15: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
-	48, // 16: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
-	42, // 17: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
-	43, // 18: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
-	41, // 19: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
-	23, // 20: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
-	28, // 21: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
-	49, // 22: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
-	50, // 23: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
-	51, // 24: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
-	52, // 25: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
-	50, // 26: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
+	46, // 6: snapws.v1.ReserveRequest.globs:type_name -> snapws.v1.Precondition
+	45, // 7: snapws.v1.ReadHeadResponse.head:type_name -> snapws.v1.Result
+	18, // 8: snapws.v1.ReadHeadResponse.catch_up:type_name -> snapws.v1.ManifestPage
+	47, // 9: snapws.v1.ListWorkspacesResponse.workspaces:type_name -> snapws.v1.WorkspaceInfo
+	48, // 10: snapws.v1.ReadLogResponse.generations:type_name -> snapws.v1.GenerationInfo
+	49, // 11: snapws.v1.ManifestPage.entries:type_name -> snapws.v1.Entry
+	50, // 12: snapws.v1.ManifestPage.inline_chunks:type_name -> snapws.v1.InlineChunk
+	49, // 13: snapws.v1.HeadEntry.entry:type_name -> snapws.v1.Entry
+	42, // 14: snapws.v1.HeadEntry.labels:type_name -> snapws.v1.HeadEntry.LabelsEntry
+	20, // 15: snapws.v1.ReadEntriesResponse.entries:type_name -> snapws.v1.HeadEntry
+	50, // 16: snapws.v1.ReadEntriesResponse.inline_chunks:type_name -> snapws.v1.InlineChunk
+	44, // 17: snapws.v1.LookupRequestRequest.command:type_name -> snapws.v1.Command
+	45, // 18: snapws.v1.LookupRequestResponse.result:type_name -> snapws.v1.Result
+	43, // 19: snapws.v1.OpenMountInfo.labels:type_name -> snapws.v1.OpenMountInfo.LabelsEntry
+	25, // 20: snapws.v1.ListOpenMountsResponse.mounts:type_name -> snapws.v1.OpenMountInfo
+	30, // 21: snapws.v1.ListContendedPathsResponse.paths:type_name -> snapws.v1.ContendedPath
+	51, // 22: snapws.v1.GetNodeStatusResponse.node:type_name -> snapws.v1.NodeStatus
+	52, // 23: snapws.v1.GetNodeStatusResponse.membership:type_name -> snapws.v1.Membership
+	53, // 24: snapws.v1.GetNodeStatusResponse.settings:type_name -> snapws.v1.MemberSettings
+	54, // 25: snapws.v1.AddMemberRequest.member:type_name -> snapws.v1.Member
+	52, // 26: snapws.v1.MembershipProgress.membership:type_name -> snapws.v1.Membership
 	1,  // 27: snapws.v1.StorageService.Propose:input_type -> snapws.v1.ProposeRequest
-	3,  // 28: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
-	5,  // 29: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
-	9,  // 30: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
-	10, // 31: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
-	12, // 32: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
-	14, // 33: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
-	15, // 34: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
-	53, // 35: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
-	54, // 36: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
-	17, // 37: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
-	7,  // 38: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
-	20, // 39: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
-	22, // 40: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
-	55, // 41: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
-	56, // 42: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
-	27, // 43: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
-	25, // 44: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
-	30, // 45: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
-	57, // 46: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
-	58, // 47: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
-	59, // 48: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
-	60, // 49: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
-	32, // 50: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
-	34, // 51: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
-	36, // 52: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
-	37, // 53: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
-	61, // 54: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
-	2,  // 55: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
-	19, // 56: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
-	6,  // 57: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
-	45, // 58: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
-	11, // 59: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
-	13, // 60: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
-	16, // 61: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
-	62, // 62: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
-	63, // 63: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
-	64, // 64: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
-	19, // 65: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
-	8,  // 66: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
-	21, // 67: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
-	24, // 68: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
-	65, // 69: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
-	66, // 70: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
-	29, // 71: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
-	26, // 72: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
-	31, // 73: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
-	67, // 74: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
-	68, // 75: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
-	69, // 76: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
-	70, // 77: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
-	33, // 78: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
-	35, // 79: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
-	39, // 80: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
-	39, // 81: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
-	38, // 82: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
-	55, // [55:83] is the sub-list for method output_type
-	27, // [27:55] is the sub-list for method input_type
+	5,  // 28: snapws.v1.StorageService.Reserve:input_type -> snapws.v1.ReserveRequest
+	7,  // 29: snapws.v1.StorageService.ReleaseReservation:input_type -> snapws.v1.ReleaseReservationRequest
+	11, // 30: snapws.v1.StorageService.GetWorkspace:input_type -> snapws.v1.GetWorkspaceRequest
+	12, // 31: snapws.v1.StorageService.ListWorkspaces:input_type -> snapws.v1.ListWorkspacesRequest
+	14, // 32: snapws.v1.StorageService.ReadLog:input_type -> snapws.v1.ReadLogRequest
+	16, // 33: snapws.v1.StorageService.ReadManifest:input_type -> snapws.v1.ReadManifestRequest
+	17, // 34: snapws.v1.StorageService.ReadManifestPart:input_type -> snapws.v1.ReadManifestPartRequest
+	55, // 35: snapws.v1.StorageService.PollChanges:input_type -> snapws.v1.PollChangesRequest
+	56, // 36: snapws.v1.StorageService.ReadPath:input_type -> snapws.v1.ReadPathRequest
+	19, // 37: snapws.v1.StorageService.ReadEntries:input_type -> snapws.v1.ReadEntriesRequest
+	9,  // 38: snapws.v1.StorageService.ReadHead:input_type -> snapws.v1.ReadHeadRequest
+	22, // 39: snapws.v1.StorageService.LookupRequest:input_type -> snapws.v1.LookupRequestRequest
+	24, // 40: snapws.v1.StorageService.ListOpenMounts:input_type -> snapws.v1.ListOpenMountsRequest
+	3,  // 41: snapws.v1.StorageService.ListLostChunks:input_type -> snapws.v1.ListLostChunksRequest
+	57, // 42: snapws.v1.StorageService.ListCheckpoints:input_type -> snapws.v1.ListCheckpointsRequest
+	58, // 43: snapws.v1.StorageService.FindCommittedChanges:input_type -> snapws.v1.FindCommittedChangesRequest
+	29, // 44: snapws.v1.StorageService.ListContendedPaths:input_type -> snapws.v1.ListContendedPathsRequest
+	27, // 45: snapws.v1.StorageService.ReportInstance:input_type -> snapws.v1.ReportInstanceRequest
+	32, // 46: snapws.v1.StorageService.GetNodeStatus:input_type -> snapws.v1.GetNodeStatusRequest
+	59, // 47: snapws.v1.StorageService.ListUsage:input_type -> snapws.v1.ListUsageRequest
+	60, // 48: snapws.v1.StorageService.PlanPurge:input_type -> snapws.v1.PurgeRequest
+	61, // 49: snapws.v1.StorageService.ListContentHolders:input_type -> snapws.v1.ListContentHoldersRequest
+	62, // 50: snapws.v1.StorageService.ListPurges:input_type -> snapws.v1.ListPurgesRequest
+	34, // 51: snapws.v1.StorageService.Collect:input_type -> snapws.v1.CollectRequest
+	36, // 52: snapws.v1.StorageService.Verify:input_type -> snapws.v1.VerifyRequest
+	38, // 53: snapws.v1.StorageService.AddMember:input_type -> snapws.v1.AddMemberRequest
+	39, // 54: snapws.v1.StorageService.RemoveMember:input_type -> snapws.v1.RemoveMemberRequest
+	63, // 55: snapws.v1.StorageService.Revoke:input_type -> snapws.v1.RevokeIdentity
+	2,  // 56: snapws.v1.StorageService.Propose:output_type -> snapws.v1.ProposeResponse
+	21, // 57: snapws.v1.StorageService.Reserve:output_type -> snapws.v1.ReadEntriesResponse
+	8,  // 58: snapws.v1.StorageService.ReleaseReservation:output_type -> snapws.v1.ReleaseReservationResponse
+	47, // 59: snapws.v1.StorageService.GetWorkspace:output_type -> snapws.v1.WorkspaceInfo
+	13, // 60: snapws.v1.StorageService.ListWorkspaces:output_type -> snapws.v1.ListWorkspacesResponse
+	15, // 61: snapws.v1.StorageService.ReadLog:output_type -> snapws.v1.ReadLogResponse
+	18, // 62: snapws.v1.StorageService.ReadManifest:output_type -> snapws.v1.ManifestPage
+	64, // 63: snapws.v1.StorageService.ReadManifestPart:output_type -> snapws.v1.PackedEntries
+	65, // 64: snapws.v1.StorageService.PollChanges:output_type -> snapws.v1.PollChangesResponse
+	66, // 65: snapws.v1.StorageService.ReadPath:output_type -> snapws.v1.ReadPathResponse
+	21, // 66: snapws.v1.StorageService.ReadEntries:output_type -> snapws.v1.ReadEntriesResponse
+	10, // 67: snapws.v1.StorageService.ReadHead:output_type -> snapws.v1.ReadHeadResponse
+	23, // 68: snapws.v1.StorageService.LookupRequest:output_type -> snapws.v1.LookupRequestResponse
+	26, // 69: snapws.v1.StorageService.ListOpenMounts:output_type -> snapws.v1.ListOpenMountsResponse
+	4,  // 70: snapws.v1.StorageService.ListLostChunks:output_type -> snapws.v1.ListLostChunksResponse
+	67, // 71: snapws.v1.StorageService.ListCheckpoints:output_type -> snapws.v1.ListCheckpointsResponse
+	68, // 72: snapws.v1.StorageService.FindCommittedChanges:output_type -> snapws.v1.FindCommittedChangesResponse
+	31, // 73: snapws.v1.StorageService.ListContendedPaths:output_type -> snapws.v1.ListContendedPathsResponse
+	28, // 74: snapws.v1.StorageService.ReportInstance:output_type -> snapws.v1.ReportInstanceResponse
+	33, // 75: snapws.v1.StorageService.GetNodeStatus:output_type -> snapws.v1.GetNodeStatusResponse
+	69, // 76: snapws.v1.StorageService.ListUsage:output_type -> snapws.v1.ListUsageResponse
+	70, // 77: snapws.v1.StorageService.PlanPurge:output_type -> snapws.v1.PurgePlan
+	71, // 78: snapws.v1.StorageService.ListContentHolders:output_type -> snapws.v1.PurgeResponse
+	72, // 79: snapws.v1.StorageService.ListPurges:output_type -> snapws.v1.ListPurgesResponse
+	35, // 80: snapws.v1.StorageService.Collect:output_type -> snapws.v1.CollectResponse
+	37, // 81: snapws.v1.StorageService.Verify:output_type -> snapws.v1.VerifyResponse
+	41, // 82: snapws.v1.StorageService.AddMember:output_type -> snapws.v1.MembershipProgress
+	41, // 83: snapws.v1.StorageService.RemoveMember:output_type -> snapws.v1.MembershipProgress
+	40, // 84: snapws.v1.StorageService.Revoke:output_type -> snapws.v1.RevokeResponse
+	56, // [56:85] is the sub-list for method output_type
+	27, // [27:56] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
@@ -2875,14 +3003,14 @@ func file_storage_proto_init() {
 	file_state_proto_init()
 	file_usage_proto_init()
 	file_watch_proto_init()
-	file_storage_proto_msgTypes[29].OneofWrappers = []any{}
+	file_storage_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_storage_proto_rawDesc), len(file_storage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,12 +1,10 @@
 package backup_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 	"strings"
 	"testing"
 
@@ -62,34 +60,6 @@ func TestWatchAndPutAcceptALostGenerationNumber(t *testing.T) {
 		require.NoError(t, err)
 		checkFile(t, cluster.Mount(cluster.Executors[0], "ws", client.MountOptions{}), "stale")
 		return errors.New("the put replaced a commit that its caller had not read")
-	})
-}
-
-// restoreSalvagedBackup starts a cluster in which the file "1" of the workspace "ws" is lost.
-func restoreSalvagedBackup(t *testing.T, storageFlags ...string) (_ *testcluster.Cluster, lostContent []byte) {
-	source, contents := startWithDamagedPack(t, 1<<20, storageFlags...) // A put of a small file uploads every chunk.
-	location := t.TempDir()
-	output, exitCode := source.RunCLI(source.Executors[0], "backup", "create", location, "--identity-dir", source.Storage[0].IdentityDirectory)
-	require.Equal(t, 1, exitCode, output)
-	return testcluster.Start(t, testcluster.Config{
-		StorageCount: 1, ExecutorCount: 2, StorageFlags: storageFlags, BackupLocation: location, BackupName: listBackups(t, source, location)[0],
-	}), contents[1]
-}
-
-func TestPutOfLostContentIsUnreadable(t *testing.T) {
-	t.Parallel()
-	cluster, content := restoreSalvagedBackup(t)
-	_, err := cluster.Executors[0].Client.Put(t.Context(), "ws", "copy", bytes.NewReader(content), client.PutOptions{BaseGeneration: 1})
-	require.NoError(t, err)
-	expectedfailure.Run(t, "put-of-lost-content-is-unreadable", `(?s)^cat exited 1: .*not_found`, func() error {
-		path := cluster.NewPath()
-		if output, exitCode := cluster.RunCLI(cluster.Executors[1], "cat", "ws", "copy", "--output", path, "--json"); exitCode != 0 {
-			return fmt.Errorf("cat exited %d: %s", exitCode, output)
-		}
-		actual, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(content, actual))
-		return nil
 	})
 }
 

@@ -60,6 +60,8 @@ type Client struct {
 
 	mutex      sync.Mutex
 	membership *pb.Membership
+	// mayHaveLostChunks is never reset.
+	mayHaveLostChunks bool
 	// membershipIndex is a log index at which membership was current, or 0. confirmedIndex is that of the last confirmed one.
 	membershipIndex uint64
 	confirmedIndex  uint64
@@ -188,11 +190,19 @@ func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageService
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.clock, c.formatVersion = max(c.clock, status.GetClock()), max(c.formatVersion, status.GetFormatVersion())
+	c.mayHaveLostChunks = c.mayHaveLostChunks || status.GetMayHaveLostChunks()
 	if status.GetLeaderId() != 0 && status.GetTerm() >= c.leader.term {
 		c.leader.term = status.GetTerm()
 		c.leader.confirm(status.GetLeaderId())
 	}
 	return status, nil
+}
+
+// MayHaveLostChunks reports whether a response had may_have_lost_chunks. That of every mount that was opened after a loss has it.
+func (c *Client) MayHaveLostChunks() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.mayHaveLostChunks
 }
 
 // forgetLostHistory resets the log positions by which the client orders statuses and results, if storage has recovered from a loss since the last call.

@@ -55,9 +55,12 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 	return c.readScannedChunk(ctx, entry, index, buffer)
 }
 
+// HasLocalData reports whether the content of the file at path is in the scanned directory, and not only in the base.
+func (c *Capture) HasLocalData(path string) bool { return c.root.findDescendant(path).hasLocalData() }
+
 func (c *Capture) readScannedChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 	ref := entry.GetChunk(index)
-	if base := c.scanner.Base; base != nil && !c.root.findDescendant(entry.Path).hasLocalData() {
+	if base := c.scanner.Base; base != nil && !c.HasLocalData(entry.Path) {
 		return base.ReadChunk(ctx, ref, buffer)
 	}
 	data := slices.Grow(buffer[:0], ref.Size)[:ref.Size]

@@ -57,6 +57,9 @@ func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture,
 	if err != nil {
 		return nil, apierror.New(apierror.LimitExceeded, "encode the checkpoint of %q: %w", l.record.GetDirectory(), err)
 	}
+	if err := l.repairCapturedChunks(ctx, capture); err != nil {
+		return nil, err
+	}
 	files, read := l.planCheckpointFiles(capture, encoded)
 	uploaded := l.listReusablePacks()
 	result, err := retryExpired(func() (*pb.Result, error) {

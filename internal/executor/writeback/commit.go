@@ -75,6 +75,9 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if err := c.planTimes(ctx); err != nil {
 		return nil, err
 	}
+	if err := l.repairCapturedChunks(ctx, capture); err != nil {
+		return nil, err
+	}
 	if len(c.changes) == 0 && len(c.times.touches) == 0 {
 		return c.finishUnchanged(ctx, c.newVerbatimProposal())
 	}

@@ -18,6 +18,8 @@ import (
 type Base interface {
 	Tree() manifest.Tree
 	ReadChunk(ctx context.Context, ref chunk.Ref, buffer []byte) ([]byte, error)
+	// ReadCachedChunk fetches nothing, and returns cache.ErrMissing instead.
+	ReadCachedChunk(hash chunk.Hash, buffer []byte) ([]byte, error)
 	// VerifyChunks hashes cached chunks, so that CheckIntegrity reports damage that changed no timestamp.
 	VerifyChunks(hashes iter.Seq[chunk.Hash])
 	CheckIntegrity() error
@@ -53,6 +55,8 @@ type CommitState struct {
 	indexConversions map[string]indexConversion
 	// checkpointPacks has the packs of the last checkpoint, which the next one can reference.
 	checkpointPacks map[chunk.Hash]*packSet
+	// isChunkConfirmed has the chunks that repairChunks found in storage, or uploaded. A later loss ends the pin.
+	isChunkConfirmed map[chunk.Hash]bool
 	// isTransient is set for a put, which has no mount to recover, and so stores nothing.
 	isTransient        bool
 	requestDescription string
@@ -92,6 +96,7 @@ func (w *Writer) OpenCommitState(stored *mountstore.Mount) (*CommitState, error)
 		Writer: w, mountID: stored.ID, workspaceID: workspaceID, record: stored.Record, rules: rules, state: stored.CommitState, saved: map[string]savedPath{},
 	}
 	l.indexConversions, l.requestDescription = map[string]indexConversion{}, commitDescription
+	l.isChunkConfirmed = map[chunk.Hash]bool{}
 	l.migrateRequest()
 	l.forEachPendingID(w.session.Hold)
 	return l, l.addSaved(stored.SavedPaths)

@@ -37,6 +37,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err := l.checkBase(changes); err != nil {
 		return nil, err
 	}
+	if err := l.repairRebasedChunks(ctx, capture, next); err != nil {
+		return nil, err
+	}
 	var omittedMoves map[string]string
 	if l.isRequiredOutput, omittedMoves, err = l.findRequiredOutputs(ctx, capture, changes); err != nil {
 		return nil, err

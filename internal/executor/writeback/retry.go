@@ -153,6 +153,9 @@ func (l *mergeLoop) reserveAndMerge(ctx context.Context) (*pb.CommitResponse, er
 		return nil, m.newUnresolvedError(ctx, head.lastGeneration, l.getMergeAdvice())
 	}
 	l.adoptGitMerge(m, head.lastGeneration)
+	if err := l.repairMergedChunks(ctx, m); err != nil {
+		return nil, err
+	}
 	p := l.newMergedProposal(m, head)
 	if len(m.entries) == 0 && len(l.times.touches) == 0 {
 		return l.finishUnchanged(ctx, p)
@@ -190,7 +193,11 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 			entries = append(entries, head.entries[path].entry)
 		}
 	}
-	m := l.contents.newMerger(l.request.GetMerge(), tree.Apply(entries), func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
+	tree = tree.Apply(entries)
+	if err := l.repairChunks(ctx, l.listLocalFiles(l.capture), l.capture.ReadChunk, tree.All()); err != nil {
+		return nil, err
+	}
+	m := l.contents.newMerger(l.request.GetMerge(), tree, func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})

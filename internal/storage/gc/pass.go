@@ -132,7 +132,7 @@ func (p *pass) submit(ctx context.Context, command *pb.Command) error {
 // markAndPrune sets p.inventory and returns the marks of the same snapshot.
 func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) {
 	for {
-		marks, garbage := newMarkSet(isFull), &state.Garbage{}
+		marks, garbage, membership := newMarkSet(isFull), &state.Garbage{}, p.replica.GetMembership()
 		if err := p.replica.ReadState(func(view *state.View) (err error) {
 			if p.inventory, err = view.ReadInventory(p.workspaceID); err != nil {
 				return err
@@ -140,8 +140,10 @@ func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) 
 			if !isFull {
 				return view.MarkHead(ctx, p.workspaceID, marks.add)
 			}
-			garbage, err = view.MarkRetained(ctx, p.workspaceID, marks.add)
-			return err
+			if garbage, err = view.MarkRetained(ctx, p.workspaceID, marks.add); err != nil {
+				return err
+			}
+			return view.MarkInherited(ctx, p.workspaceID, membership, marks.addInherited)
 		}); err != nil {
 			return nil, err
 		}

@@ -44,6 +44,8 @@ type mark struct {
 	// order is the chunk's position in the head, or notInHead.
 	order     uint32
 	isClaimed bool
+	// isInherited says that only inherited rows reference the chunk, so the workspace need not have a copy.
+	isInherited bool
 }
 
 func newMarkSet(isComplete bool) *markSet {
@@ -57,6 +59,13 @@ func (s *markSet) add(hash chunk.Hash, isInHead bool) {
 		s.headCount++
 	} else if !ok {
 		s.marks[key] = mark{order: notInHead}
+	}
+}
+
+// addInherited follows the last call of add.
+func (s *markSet) addInherited(hash chunk.Hash) {
+	if !s.has(hash) {
+		s.marks[[chunk.HashSize / 2]byte(hash[:])] = mark{order: notInHead, isInherited: true}
 	}
 }
 
@@ -79,7 +88,7 @@ func (s *markSet) claim(hash chunk.Hash) (order uint32, isKept bool) {
 // isFullyClaimed reports whether the claimed copies cover every retained generation.
 func (s *markSet) isFullyClaimed() bool {
 	for _, mark := range s.marks {
-		if !mark.isClaimed {
+		if !mark.isClaimed && !mark.isInherited {
 			return false
 		}
 	}

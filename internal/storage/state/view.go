@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -187,20 +188,21 @@ func (s *store) getInlineChunk(ownerIDs [][]byte, hash []byte) []byte {
 
 // ListWorkspacePacks returns the distinct packs of the workspace, its open stages and its bases. An unknown workspace has none.
 // It omits lost parts, in which no search can find a chunk.
-func (v *View) ListWorkspacePacks(workspaceID id.Workspace) (packs []*pb.Pack, err error) {
+func (v *View) ListWorkspacePacks(workspaceID id.Workspace) (_ []*pb.Pack, err error) {
 	defer catchFailure(&err)
+	return slices.DeleteFunc(v.listReferencedPacks(workspaceID), (*pb.Pack).GetIsLostPart), nil
+}
+
+func (v *View) listReferencedPacks(workspaceID id.Workspace) (packs []*pb.Pack) {
 	isListed := map[id.Pack]bool{}
 	for _, ownerID := range v.listChunkOwners(workspaceID) {
 		for packID := range v.scan(makeKey(tablePackReference, ownerID), nil) {
-			if isListed[id.Pack(packID)] {
-				continue
-			}
-			if record := v.getPack(packID).GetPack(); !record.GetIsLostPart() {
-				isListed[id.Pack(packID)], packs = true, append(packs, record)
+			if !isListed[id.Pack(packID)] {
+				isListed[id.Pack(packID)], packs = true, append(packs, v.getPack(packID).GetPack())
 			}
 		}
 	}
-	return packs, nil
+	return packs
 }
 
 // GetPack returns nil if the pack is not in the catalog.

@@ -1,9 +1,11 @@
 package state
 
 import (
+	"context"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
@@ -22,9 +24,38 @@ func (v *View) CheckNoLostPack(command *pb.Command, membership *pb.Membership) (
 	if idErr != nil {
 		return nil //nolint:nilerr // The command has no parent, or apply refuses it.
 	}
-	inherited, err := v.ListWorkspacePacks(parentID)
+	inherited := v.listReferencedPacks(parentID)
 	if index := slices.IndexFunc(inherited, isLost); index >= 0 {
 		return apierror.New(apierror.NotFound, "pack %x of the workspace with ID %s is lost", inherited[index].GetId(), parentID)
 	}
-	return err
+	return nil
+}
+
+// MarkInherited marks the chunks of a fork's oldest retained generation, which shows every inherited row that a later one does.
+// It does nothing unless a base may have lost a chunk, because only then can the fork have the only copy of an inherited row's chunk.
+func (v *View) MarkInherited(ctx context.Context, workspaceID id.Workspace, membership *pb.Membership, mark func(chunk.Hash)) (err error) {
+	defer catchFailure(&err)
+	workspace, err := v.findStoredWorkspace(workspaceID.Bytes())
+	if err != nil || len(workspace.Bases) == 0 {
+		return err
+	}
+	isLost := func(record *pb.Pack) bool { return redundancy.IsLost(membership, record) }
+	if v.getGlobal().FenceIndex == 0 && !slices.ContainsFunc(v.listReferencedPacks(workspaceID), isLost) {
+		return nil
+	}
+	var oldestGeneration uint64
+	for generation := range v.scan(makeKey(tableGeneration, workspace.Id), nil) {
+		oldestGeneration = decodeNumber(generation)
+		break
+	}
+	rows := v.openRows(workspace)
+	defer rows.close()
+	for path := range rows.scanPaths(nil) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		version, _ := rows.advance(path, oldestGeneration)
+		markRow(version.RowRecord, false, func(hash chunk.Hash, _ bool) { mark(hash) })
+	}
+	return nil
 }

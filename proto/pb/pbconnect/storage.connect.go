@@ -70,6 +70,9 @@ const (
 	// StorageServiceListOpenMountsProcedure is the fully-qualified name of the StorageService's
 	// ListOpenMounts RPC.
 	StorageServiceListOpenMountsProcedure = "/snapws.v1.StorageService/ListOpenMounts"
+	// StorageServiceListLostChunksProcedure is the fully-qualified name of the StorageService's
+	// ListLostChunks RPC.
+	StorageServiceListLostChunksProcedure = "/snapws.v1.StorageService/ListLostChunks"
 	// StorageServiceListCheckpointsProcedure is the fully-qualified name of the StorageService's
 	// ListCheckpoints RPC.
 	StorageServiceListCheckpointsProcedure = "/snapws.v1.StorageService/ListCheckpoints"
@@ -134,6 +137,8 @@ type StorageServiceClient interface {
 	ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	// Since version 3. Linearizable.
+	ListLostChunks(context.Context, *pb.ListLostChunksRequest) (*pb.ListLostChunksResponse, error)
 	// Since version 2, like FindCommittedChanges.
 	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
 	FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error)
@@ -254,6 +259,12 @@ func NewStorageServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(storageServiceMethods.ByName("ListOpenMounts")),
 			connect.WithClientOptions(opts...),
 		),
+		listLostChunks: connect.NewClient[pb.ListLostChunksRequest, pb.ListLostChunksResponse](
+			httpClient,
+			baseURL+StorageServiceListLostChunksProcedure,
+			connect.WithSchema(storageServiceMethods.ByName("ListLostChunks")),
+			connect.WithClientOptions(opts...),
+		),
 		listCheckpoints: connect.NewClient[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse](
 			httpClient,
 			baseURL+StorageServiceListCheckpointsProcedure,
@@ -357,6 +368,7 @@ type storageServiceClient struct {
 	readHead             *connect.Client[pb.ReadHeadRequest, pb.ReadHeadResponse]
 	lookupRequest        *connect.Client[pb.LookupRequestRequest, pb.LookupRequestResponse]
 	listOpenMounts       *connect.Client[pb.ListOpenMountsRequest, pb.ListOpenMountsResponse]
+	listLostChunks       *connect.Client[pb.ListLostChunksRequest, pb.ListLostChunksResponse]
 	listCheckpoints      *connect.Client[pb.ListCheckpointsRequest, pb.ListCheckpointsResponse]
 	findCommittedChanges *connect.Client[pb.FindCommittedChangesRequest, pb.FindCommittedChangesResponse]
 	listContendedPaths   *connect.Client[pb.ListContendedPathsRequest, pb.ListContendedPathsResponse]
@@ -481,6 +493,15 @@ func (c *storageServiceClient) LookupRequest(ctx context.Context, req *pb.Lookup
 // ListOpenMounts calls snapws.v1.StorageService.ListOpenMounts.
 func (c *storageServiceClient) ListOpenMounts(ctx context.Context, req *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
 	response, err := c.listOpenMounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListLostChunks calls snapws.v1.StorageService.ListLostChunks.
+func (c *storageServiceClient) ListLostChunks(ctx context.Context, req *pb.ListLostChunksRequest) (*pb.ListLostChunksResponse, error) {
+	response, err := c.listLostChunks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -636,6 +657,8 @@ type StorageServiceHandler interface {
 	ReadHead(context.Context, *pb.ReadHeadRequest) (*pb.ReadHeadResponse, error)
 	LookupRequest(context.Context, *pb.LookupRequestRequest) (*pb.LookupRequestResponse, error)
 	ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error)
+	// Since version 3. Linearizable.
+	ListLostChunks(context.Context, *pb.ListLostChunksRequest) (*pb.ListLostChunksResponse, error)
 	// Since version 2, like FindCommittedChanges.
 	ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error)
 	FindCommittedChanges(context.Context, *pb.FindCommittedChangesRequest) (*pb.FindCommittedChangesResponse, error)
@@ -752,6 +775,12 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 		connect.WithSchema(storageServiceMethods.ByName("ListOpenMounts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storageServiceListLostChunksHandler := connect.NewUnaryHandlerSimple(
+		StorageServiceListLostChunksProcedure,
+		svc.ListLostChunks,
+		connect.WithSchema(storageServiceMethods.ByName("ListLostChunks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storageServiceListCheckpointsHandler := connect.NewUnaryHandlerSimple(
 		StorageServiceListCheckpointsProcedure,
 		svc.ListCheckpoints,
@@ -866,6 +895,8 @@ func NewStorageServiceHandler(svc StorageServiceHandler, opts ...connect.Handler
 			storageServiceLookupRequestHandler.ServeHTTP(w, r)
 		case StorageServiceListOpenMountsProcedure:
 			storageServiceListOpenMountsHandler.ServeHTTP(w, r)
+		case StorageServiceListLostChunksProcedure:
+			storageServiceListLostChunksHandler.ServeHTTP(w, r)
 		case StorageServiceListCheckpointsProcedure:
 			storageServiceListCheckpointsHandler.ServeHTTP(w, r)
 		case StorageServiceFindCommittedChangesProcedure:
@@ -957,6 +988,10 @@ func (UnimplementedStorageServiceHandler) LookupRequest(context.Context, *pb.Loo
 
 func (UnimplementedStorageServiceHandler) ListOpenMounts(context.Context, *pb.ListOpenMountsRequest) (*pb.ListOpenMountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListOpenMounts is not implemented"))
+}
+
+func (UnimplementedStorageServiceHandler) ListLostChunks(context.Context, *pb.ListLostChunksRequest) (*pb.ListLostChunksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("snapws.v1.StorageService.ListLostChunks is not implemented"))
 }
 
 func (UnimplementedStorageServiceHandler) ListCheckpoints(context.Context, *pb.ListCheckpointsRequest) (*pb.ListCheckpointsResponse, error) {

@@ -1,0 +1,180 @@
+package writeback
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"log/slog"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/packclient"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/executor/cache"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// Commits and checkpoints omit the chunks that a retained generation references. After declare-lost or a restore, storage
+// may have no copy of such a chunk. So they first upload the lost chunks that the caller has supplied, even in a file that
+// equals the base's and is no change. A file that was only renamed stays unreadable unless the cache has its bytes.
+
+// repairCapturedChunks uploads the lost chunks of the base that capture has a copy of, and the cached ones of its changed files.
+func (l *CommitState) repairCapturedChunks(ctx context.Context, capture *snapshot.Capture) error {
+	stored := func(yield func(manifest.Entry) bool) {
+		for _, saved := range manifest.Diff(l.base.Tree(), l.savedTree) {
+			if !l.saved[saved.Path].diverged && !yield(saved) {
+				return
+			}
+		}
+		l.base.Tree().All()(yield)
+	}
+	if err := l.repairChunks(ctx, l.listLocalFiles(capture), capture.ReadChunk, stored); err != nil {
+		return err
+	}
+	changed := func(yield func(manifest.Entry) bool) {
+		for _, after := range manifest.Diff(l.savedTree, capture.Tree) {
+			if !yield(after) {
+				return
+			}
+		}
+	}
+	return l.repairChunks(ctx, changed, func(_ context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+		return l.base.ReadCachedChunk(entry.Chunks[index], buffer)
+	}, stored)
+}
+
+// repairMergedChunks uploads the lost chunks that are in the results of m.
+func (l *mergeLoop) repairMergedChunks(ctx context.Context, m *merger) error {
+	var merged []manifest.Entry
+	for path := range m.merged {
+		merged = append(merged, m.entries[path])
+	}
+	for _, tree := range []manifest.Tree{m.head, l.base.Tree()} {
+		if err := l.repairChunks(ctx, slices.Values(merged), m.readChunk, tree.All()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repairRebasedChunks uploads the lost chunks of next's base that capture has a copy of, because a rebase drops a file that equals that base's.
+func (l *CommitState) repairRebasedChunks(ctx context.Context, capture *snapshot.Capture, next *CommitState) error {
+	pinHolder := next
+	if l.isRebasingLive {
+		pinHolder = l
+	}
+	return pinHolder.repairChunks(ctx, l.listLocalFiles(capture), capture.ReadChunk, next.base.Tree().All())
+}
+
+// listLocalFiles returns the files that capture can read without storage.
+func (l *CommitState) listLocalFiles(capture *snapshot.Capture) iter.Seq[manifest.Entry] {
+	return func(yield func(manifest.Entry) bool) {
+		for entry := range capture.Tree.All() {
+			isLocal := entry.Path == l.putPath || capture.HasLocalData(entry.Path) && isSelected(capture, entry.Path)
+			if isLocal && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// repairChunks uploads the lost chunks that are both in stored and in local. read serves the entries of local, or returns cache.ErrMissing.
+func (l *CommitState) repairChunks(ctx context.Context, local iter.Seq[manifest.Entry], read snapshot.ChunkReader, stored iter.Seq[manifest.Entry]) error {
+	if !l.storage.MayHaveLostChunks() || l.record.GetReadOnly() {
+		return nil
+	}
+	copies := map[chunk.Hash]missingChunk{}
+	for entry := range local {
+		for index, hash := range entry.Chunks {
+			if !l.isChunkConfirmed[hash] {
+				copies[hash] = missingChunk{&entry, index}
+			}
+		}
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	var shared []chunk.Hash
+	isShared := map[chunk.Hash]bool{}
+	for entry := range stored {
+		for _, hash := range entry.Chunks {
+			if copies[hash].entry != nil && !isShared[hash] {
+				isShared[hash], shared = true, append(shared, hash)
+			}
+		}
+	}
+	for hashes := range slices.Chunk(shared, min(packclient.MaxResolveCount, maxPartBytes/chunk.MaxSize)) {
+		lost, err := l.listLostChunks(ctx, hashes)
+		if err != nil {
+			return err
+		}
+		p, isUnavailable := &part{Delta: &pb.Delta{}, upload: &packSet{}}, map[chunk.Hash]bool{}
+		for _, hash := range lost {
+			m := copies[hash]
+			if _, err := read(ctx, *m.entry, m.index, nil); errors.Is(err, cache.ErrMissing) {
+				isUnavailable[hash] = true
+			} else {
+				p.missing, p.missingBytes = append(p.missing, m), p.missingBytes+int64(m.getRef().Size)
+			}
+		}
+		if err := l.attachChunks(ctx, p, read); apierror.HasCode(err, apierror.BaseExpired) {
+			return nil // Storage refuses the caller's own command likewise.
+		} else if err != nil {
+			return err
+		}
+		for _, hash := range hashes {
+			l.isChunkConfirmed[hash] = !isUnavailable[hash]
+		}
+	}
+	return nil
+}
+
+// listLostChunks returns all of hashes if a node of an earlier release answers.
+func (l *CommitState) listLostChunks(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {
+	request := &pb.ListLostChunksRequest{WorkspaceId: l.workspaceID.Bytes(), Hashes: chunk.JoinHashes(hashes)}
+	return storageclient.Read(ctx, l.storage, func(ctx context.Context, api pbconnect.StorageServiceClient) ([]chunk.Hash, error) {
+		response, err := api.ListLostChunks(ctx, request)
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			return hashes, nil
+		} else if err != nil {
+			return nil, err
+		}
+		return chunk.ParseHashes(response.GetHashes())
+	})
+}
+
+// attachChunks adds the missing chunks of p to the workspace through a stage that is never published.
+// The workspace keeps an aborted stage's packs, and collection keeps each chunk that a retained generation references.
+func (l *CommitState) attachChunks(ctx context.Context, p *part, read snapshot.ChunkReader) error {
+	if len(p.missing) == 0 {
+		return nil
+	}
+	u := l.newUploader(l.workspaceID, l.mountID.Bytes())
+	defer l.session.RenewSoon()
+	_, err := retryExpired(func() (*pb.Payload, error) {
+		defer u.releaseStage()
+		payload, err := u.openStage(ctx)
+		if err == nil { // The empty batch checks the pin before any upload.
+			err = u.stageBatch(ctx, payload, &pb.StageDelta{})
+		}
+		if p.Packs = nil; err == nil {
+			err = u.uploadPart(ctx, p, read)
+		}
+		if err == nil {
+			err = u.stageBatch(ctx, payload, &pb.StageDelta{Delta: p.Delta})
+		}
+		return payload, err
+	})
+	if err == nil {
+		slog.Info("uploaded lost chunks", "workspace", l.record.GetWorkspace().GetName(), "chunk_count", len(p.missing), "byte_count", p.missingBytes)
+	}
+	return err
+}
+
+func (storedBase) ReadCachedChunk(chunk.Hash, []byte) ([]byte, error) { return nil, cache.ErrMissing }
