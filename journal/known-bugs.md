@@ -21,13 +21,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Every block that ext4 may choose would have to be allocated. An attempt with an allocated window failed `fallocate` and took 50 MiB for an idle mount.
 - **Test:** `TestFullDiskLosesAcceptedWritesOfAVolume` in `test/knownbugs`, as an expected failure.
 
-### [A `put` of the content of a lost file is acknowledged and unreadable](bugs/put-of-lost-content-is-unreadable.md)
-
-- **Trigger:** `declare-lost` or the restore of a salvaged backup has lost a file. A `put` of a good copy, to any path of that workspace, exits 0, and its file cannot be read.
-- **Cause:** The executor omits the chunks that the base generation has, and the leader does not check that they are readable.
-- **Suggested fix:** Upload each chunk that has no readable copy.
-- **Test:** `TestPutOfLostContentIsUnreadable` in `test/backup`, as an expected failure.
-
 ### [A power loss undoes a write that `fdatasync` confirmed](bugs/fdatasync-after-copy-up-is-lost.md)
 
 - **Trigger:** On an overlay, a run overwrites part of a base file for the first time, syncs it with `fdatasync`, `msync` or `O_DSYNC`, and the power fails within about 5 s. The file has its base content, and `commit` reports no error.
