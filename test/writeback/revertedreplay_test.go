@@ -105,3 +105,15 @@ func TestRevertedReplayIsAnUncommittedChange(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainCheckpointsARevertedReplay(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	w, step := newWorkspace(t, cluster, "echo 1 > other"), client.CommitOptions{RequestID: "step"}
+	original, rerun := w.mount(0, "echo 1 > marker"), w.mount(0, "echo 1 > marker")
+	original.commit(step)
+	require.True(t, rerun.commit(step).Replayed)
+	result, err := rerun.execute("rm marker").client.DrainWithCheckpoints(t.Context(), client.CheckpointOptions{})
+	require.NoError(t, err)
+	require.Len(t, result.Checkpoints, 1)
+}

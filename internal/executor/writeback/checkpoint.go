@@ -38,7 +38,8 @@ type CheckpointOptions struct {
 func (l *CommitState) HasUnsavedWork(ctx context.Context, capture *snapshot.Capture) (bool, error) {
 	capture = new(*capture)
 	changes, _, err := l.findSavableChanges(ctx, capture)
-	return len(changes) > 0 || l.DescribeUnreported() != nil || len(l.findTouches(ctx, capture)) > 0, err
+	hasChanges := len(changes) > 0 || len(l.describeRevertedReplays(capture, changes)) > 0
+	return hasChanges || l.DescribeUnreported() != nil || len(l.findTouches(ctx, capture)) > 0, err
 }
 
 // Checkpoint stores capture, which must include the excluded paths, with the commit state. The caller has resolved the pending commit.
