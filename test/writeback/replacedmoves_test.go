@@ -119,3 +119,23 @@ func TestExcludedCopyOfALargeCopiedFileIsNotSaved(t *testing.T) {
 		requireCoveredPaths(w, r, "")
 	})
 }
+
+func TestReplacedFileIsSavedBesideASimilarFileOfItsName(t *testing.T) {
+	const base = "mkdir dev prod; seq 99 > dev/r; (seq 30; echo x) > prod/r"
+	tests := map[string]func(*testing.T, *testcluster.Cluster){}
+	for name, c := range map[string]struct{ script, expected string }{
+		"both moved":                       {"mv dev/r old/dev; mv prod/r old/prod", "old/dev/r old/prod/r"},
+		"both moved to other directories":  {"mv dev/r old/a; mv prod/r old/b", "old/a/r old/b/r"},
+		"both moved and one copied":        {"sed 1,30d dev/r > old/copy; mv dev/r old/a; mv prod/r old/b", "old/a/r old/b/r old/copy"},
+		"other moved to an uncovered path": {"mv dev/r r; mv prod/r old/b", "old/b/r"},
+		"other copied":                     {"cp dev/r old/dev; mv prod/r old/prod", "old/dev/r old/prod/r"},
+	} {
+		tests[name] = func(t *testing.T, cluster *testcluster.Cluster) {
+			w := newWorkspace(t, cluster, base).setRules(moveRules)
+			r := w.mount(0, "mkdir -p old/a old/b old/dev old/prod; sed -i /x/d dev/r prod/r; "+c.script)
+			r.commit(plain)
+			requireCoveredPaths(w, r, c.expected)
+		}
+	}
+	runInParallel(t, tests)
+}

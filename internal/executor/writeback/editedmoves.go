@@ -72,7 +72,7 @@ func (s *moveSearch) matchSimilarFiles(ctx context.Context) error {
 
 // assignSimilarFiles gives each source its best file that no other source has. The covered files of that rank, or with more of its content,
 // count as targets too, because nothing tells a moved file from an edited copy or a hard link of it.
-// Of several with one name, as in packages, only the best does.
+// Of several with one name, as in packages, only those that namesakeFilter accepts do.
 func (s *moveSearch) assignSimilarFiles(files []similarFile) {
 	// The equal file that was found may be a copy that precedes the edit. A similar output is more likely built from it.
 	files = slices.DeleteFunc(files, func(file similarFile) bool {
@@ -82,20 +82,20 @@ func (s *moveSearch) assignSimilarFiles(files []similarFile) {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.sharedBytes, a.sharedBytes))
 	})
 	bestBySource, isTaken := map[string]similarFile{}, map[string]bool{}
-	hasTargetNamed := map[[2]string]bool{}
+	namesakes := newNamesakeFilter(files)
 	// An equal file may be such a copy too, so it never takes the place of an edited one.
 	for _, isEqual := range []bool{false, true} {
 		for _, file := range files {
 			source, target := file.source, file.target.after.Path
-			name := [2]string{source.Path, path.Base(target)}
 			switch best, hasBest := bestBySource[source.Path]; {
 			case file.isEqual != isEqual || isTaken[target]:
 			case !hasBest:
-				bestBySource[source.Path], isTaken[target], hasTargetNamed[name] = file, true, true
+				bestBySource[source.Path], isTaken[target] = file, true
+				namesakes.addTarget(source.Path, target)
 				s.addMove(source, target)
-			case !s.isCovered(file.target) || hasTargetNamed[name]:
+			case !s.isCovered(file.target) || !namesakes.acceptsTarget(source.Path, target):
 			case file.rank <= best.rank, !isEqual && best.rank != rankMoved && s.isCovered(best.target) && file.sharedBytes > best.sharedBytes:
-				hasTargetNamed[name] = true
+				namesakes.addTarget(source.Path, target)
 				s.addMove(source, target)
 			}
 		}
