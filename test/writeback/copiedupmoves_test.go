@@ -23,6 +23,10 @@ func TestMovedFileIsSavedBesideOtherEditedFiles(t *testing.T) {
 		"edited beside a committed edit": {equalTimesScript, "echo y >> q", "echo x > r; " + archive, "old/r"},
 		"both edits committed":           {equalTimesScript, "echo y | tee -a q r", archive, "old/r"},
 		"replaced by an edited file":     {distinctTimesScript, "", "echo x >> r; mv r build/o; echo y >> q; mv q r", "build/o"},
+		"replaced by a touched file":     {distinctTimesScript, "", "echo x >> r; mv r build/o; touch q; mv q r", "build/o"},
+		"replaced by a touched edit":     {distinctTimesScript, "", "echo x >> r; mv r build/o; echo y >> q; touch q; mv q r", "build/o"},
+		"replaced by a touched copy":     {distinctTimesScript + "; cp r q", "", "echo x > r; mv r build/o; touch -d 2021-01-01 q; mv q r", "build/o"},
+		"replaced by a touched output":   {distinctTimesScript, "", "echo x >> r; echo 2 > build/p; mv r build/a; touch build/o; mv build/o r", "build/a"},
 		"replaced by an output":          {distinctTimesScript, "", "echo x >> r; echo 2 | tee build/o build/p; mv r build/previous; mv build/o r", "build/previous"},
 		"exchanged with an output":       {distinctTimesScript, "", "echo x >> r; echo 2 > build/o; mv r t; mv build/o r; mv t build/o", "build/o"},
 	} {

@@ -12,10 +12,9 @@ func TestAmbiguousMoveIsLost(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, Backend: testcluster.Overlay})
 	for name, c := range map[string]struct{ script, target string }{
-		"edited copy under no rule":  {"sed 5d r > s; sed -i 6d r; mv r old/r", "old/r"},
-		"hard link before the edit":  {"ln r s; sed -i 1d r; mv r old/r", "old/r"},
-		"linked onto an output":      {"echo x >> r; touch r; ln -f r build/o; mv r old/b; echo new > r", "old/b"},
-		"replaced by a touched file": {"echo x >> r; mv r build/o; echo y >> q; touch q; mv q r", "build/o"},
+		"edited copy under no rule": {"sed 5d r > s; sed -i 6d r; mv r old/r", "old/r"},
+		"hard link before the edit": {"ln r s; sed -i 1d r; mv r old/r", "old/r"},
+		"linked onto an output":     {"echo x >> r; touch r; ln -f r build/o; mv r old/b; echo new > r", "old/b"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorkspace(t, cluster, distinctTimesScript).setRules(moveRules)

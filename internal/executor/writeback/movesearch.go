@@ -48,12 +48,12 @@ func (l *CommitState) newMoveSearch(capture *snapshot.Capture, changes changeLis
 }
 
 func (s *moveSearch) matchAll(ctx context.Context) error {
-	sources, sourcesByID, isSourceTime := s.listSources(), map[snapshot.DirectoryID]manifest.Entry{}, map[int64]bool{}
+	sources, sourcesByID := s.listSources(), map[snapshot.DirectoryID]manifest.Entry{}
 	for _, source := range sources {
-		sourcesByID[s.getSavedDirectoryID(source.Path)], isSourceTime[s.base.Tree().Get(source.Path).ModifiedNanos] = source, true
+		sourcesByID[s.getSavedDirectoryID(source.Path)] = source
 	}
 	for _, source := range sources {
-		if !s.isInPlace(s.capture, source, sourcesByID, isSourceTime) {
+		if !s.isInPlace(s.capture, source, sourcesByID, true) {
 			s.displaced = append(s.displaced, source)
 		}
 	}
@@ -80,33 +80,38 @@ func (s *moveSearch) listSources() (sources []manifest.Entry) {
 		}
 	}
 	slices.SortFunc(sources, func(a, b manifest.Entry) int { return strings.Compare(a.Path, b.Path) })
+	isRemovedContent := map[contentKey]bool{}
 	for c := range s.changes.all() {
 		if c.before.Exists() && c.before.Kind != manifest.Directory {
 			sources = append(sources, c.before)
+			if c.after.Kind != c.before.Kind || !s.isOutput(c.before.Path) {
+				isRemovedContent[getContentKey(c.before)] = true
+			}
 		}
 	}
-	return append(sources, s.listRestoredFiles(s.capture)...)
+	return append(sources, s.listRestoredFiles(s.capture, isRemovedContent)...)
 }
 
 // listRestoredFiles returns the saved entries whose paths have the saved content in another inode, as after `mv a b; git checkout a`.
 // It omits Git's own files and the outputs, which their tools rewrite with equal content.
-func (l *CommitState) listRestoredFiles(capture *snapshot.Capture) (files []manifest.Entry) {
+// A touched file is in place, unless isRemovedContent says that another saved file with its content may have moved there.
+func (l *CommitState) listRestoredFiles(capture *snapshot.Capture, isRemovedContent map[contentKey]bool) (files []manifest.Entry) {
 	capture.VisitFileIDs(func(path string, fileID snapshot.DirectoryID) {
 		if fileID == l.getSavedDirectoryID(path) {
 			return
 		}
 		saved := l.savedTree.Get(path)
-		if saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path) && !l.isInPlace(capture, saved, nil, nil) {
+		mayBeRestored := saved.HasSameContent(capture.Tree.Get(path)) && !isInGitDirectory(path) && !l.isOutput(path)
+		if mayBeRestored && !l.isInPlace(capture, saved, nil, isRemovedContent[getContentKey(saved)]) {
 			files = append(files, saved)
 		}
 	})
 	return files
 }
 
-// isInPlace reports whether the path of source still has that file. A copied-up file there must not have the ID or the base time of another source.
-func (l *CommitState) isInPlace(
-	capture *snapshot.Capture, source manifest.Entry, sourcesByID map[snapshot.DirectoryID]manifest.Entry, isSourceTime map[int64]bool,
-) bool {
+// isInPlace reports whether the path of source still has that file. A copied-up file there must not have the ID of another source.
+// With needsOwnTime it must also have the base time of source, because a file whose access time was set may come from any path.
+func (l *CommitState) isInPlace(capture *snapshot.Capture, source manifest.Entry, sourcesByID map[snapshot.DirectoryID]manifest.Entry, needsOwnTime bool) bool {
 	kind := capture.Tree.Get(source.Path).Kind
 	if source.Kind == manifest.Symlink {
 		return kind == manifest.Symlink
@@ -116,7 +121,7 @@ func (l *CommitState) isInPlace(
 	}
 	origin := capture.FindFileOrigin(source.Path)
 	_, isKnown := sourcesByID[origin.ID]
-	hasOtherTime := isSourceTime[origin.BaseModifiedNanos] && !l.isOwnTime(source.Path, origin.BaseModifiedNanos)
+	hasOtherTime := needsOwnTime && !l.isOwnTime(source.Path, origin.BaseModifiedNanos)
 	isOwnCopy := origin.IsCopiedUp && !origin.HasHardLinks && !isKnown && !hasOtherTime
 	return isOwnCopy || origin.Matches(l.getSavedDirectoryID(source.Path))
 }

@@ -60,7 +60,7 @@ func (l *CommitState) markRetainedPaths(ctx context.Context, capture *snapshot.C
 // retainMoves precedes a commit. One of some paths may save one half of a move.
 // And a restored file needs its new inode recorded for its next move, which erases the evidence of its last one.
 func (c *commit) retainMoves(ctx context.Context) error {
-	restored := c.listRestoredFiles(c.capture)
+	restored := c.listRestoredFiles(c.capture, nil)
 	if len(restored) == 0 && (c.capture.Selection == nil || len(c.changes) == 0) {
 		return nil
 	}
