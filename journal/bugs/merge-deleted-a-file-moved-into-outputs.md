@@ -11,11 +11,16 @@ Outputs in a deleted directory of sources are still deleted, unless one has the 
 Since format version 3, the row of a regenerable write keeps the last generation that wrote the file with another role, as a move's target has. A merge or rebase conflicts if that is after its base.
 A generation, and not a flag, lets a run delete a moved file that it has seen, even if upstream has rebuilt it since.
 
+**Third fix.** An independent tester (a model) found that a later rename beside a rebuild dropped that generation, because only a write to the same path inherited it.
+A commit now names the outputs that it deletes or moves (`removed_outputs`), and all its regenerable writes inherit their newest generation. So the rename of a deleted output need not be recognized.
+
 **Rejected.** A conflict for every output there would refuse the deletion of a package whenever another run imports it.
 
 **Not covered.** Until format version 3 is active, only the name and the bytes tell a moved file.
 
 **Cost.** A clean beside a concurrent build is not saved. A merge that meets a deleted output reads upstream's whole change list, and those outputs' entries. A regenerable row grows by at least 2 bytes. Not measured.
 An output that was written before version 3, or by an executor of release 1e12859, conflicts once with a deletion from an older base.
+The other outputs of a commit that renames or deletes a moved file conflict too. So do all of one that removes over 256 outputs or 64 KiB of their paths, with a deletion whose base lacks the preceding generation.
+Each batch of a commit reads up to 256 more rows.
 
 **Tests.** `TestDeletedOutputDirectoryKeepsAFileThatUpstreamMovedThere` and `TestDeletedSourceDirectoryConflictsOnlyWithMovedOutputs` in `test/writeback`.

@@ -1806,8 +1806,11 @@ type Commit struct {
 	UnchangedGeneration uint64 `protobuf:"varint,50,opt,name=unchanged_generation,json=unchangedGeneration,proto3" json:"unchanged_generation,omitempty"`
 	// Since version 2. A reservation that admits this commit, and does not end with it. Apply ignores it.
 	HeldReservationId []byte `protobuf:"bytes,60,opt,name=held_reservation_id,json=heldReservationId,proto3" json:"held_reservation_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since version 3. The regenerable files and links that the commit deletes or moves. The empty path stands for all.
+	// Any change with CHANGE_ROLE_REGENERABLE may have the content of one, so it inherits their newest required_generation.
+	RemovedOutputs [][]byte `protobuf:"bytes,70,rep,name=removed_outputs,json=removedOutputs,proto3" json:"removed_outputs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1934,6 +1937,13 @@ func (x *Commit) GetUnchangedGeneration() uint64 {
 func (x *Commit) GetHeldReservationId() []byte {
 	if x != nil {
 		return x.HeldReservationId
+	}
+	return nil
+}
+
+func (x *Commit) GetRemovedOutputs() [][]byte {
+	if x != nil {
+		return x.RemovedOutputs
 	}
 	return nil
 }
@@ -3022,7 +3032,7 @@ const file_command_proto_rawDesc = "" +
 	"\x05delta\x18\x01 \x01(\v2\x10.snapws.v1.DeltaR\x05delta\x12\x19\n" +
 	"\bstage_id\x18\x02 \x01(\fR\astageId\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"\xcd\x04\n" +
+	"batchCount\"\xf6\x04\n" +
 	"\x06Commit\x12\x19\n" +
 	"\bmount_id\x18\x01 \x01(\fR\amountId\x12!\n" +
 	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12,\n" +
@@ -3037,7 +3047,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0echange_set_ids\x18# \x03(\fR\fchangeSetIds\x12-\n" +
 	"\x12rebased_generation\x18( \x01(\x04R\x11rebasedGeneration\x121\n" +
 	"\x14unchanged_generation\x182 \x01(\x04R\x13unchangedGeneration\x12.\n" +
-	"\x13held_reservation_id\x18< \x01(\fR\x11heldReservationIdB\x12\n" +
+	"\x13held_reservation_id\x18< \x01(\fR\x11heldReservationId\x12'\n" +
+	"\x0fremoved_outputs\x18F \x03(\fR\x0eremovedOutputsB\x12\n" +
 	"\x10_last_generation\"\xe4\x02\n" +
 	"\x10CreateCheckpoint\x12#\n" +
 	"\rcheckpoint_id\x18\x01 \x01(\fR\fcheckpointId\x12,\n" +

@@ -233,7 +233,7 @@ func (c *commit) sendProposal(ctx context.Context, p *proposal, reservationID []
 	command.Operation = &pb.Command_Commit{Commit: &pb.Commit{
 		MountId: c.mountID.Bytes(), WorkspaceId: c.workspaceID.Bytes(), Payload: payload, Preconditions: c.preconditions,
 		Author: c.request.GetAuthor(), Message: c.request.GetMessage(), ReservationId: selectReservationID(payload, reservationID),
-		OutputInputs: c.times.outputInputs, HeldReservationId: c.record.GetReservationId(),
+		OutputInputs: c.times.outputInputs, RemovedOutputs: c.times.removedOutputs, HeldReservationId: c.record.GetReservationId(),
 		ChangeSetIds: c.listChangeSetIDs(c.changes), RebasedGeneration: c.GetRebased().GetGeneration(),
 		Provisional: c.request.GetProvisional() || len(c.changes) == 0 || c.mayMerge(),
 	}}

@@ -9,6 +9,12 @@ import (
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
 
+// maxRemovedOutputs and maxRemovedOutputBytes bound pb.Commit.RemovedOutputs. Beyond them, the root stands for its paths.
+const (
+	maxRemovedOutputs     = 256
+	maxRemovedOutputBytes = 64 << 10
+)
+
 // findRequiredOutputs returns the changed files that never yield to another commit, even if they are regenerable:
 // the members of atomic groups, the retained paths, and the targets of moves, for which only the deletion would be saved.
 // It also returns the result of removeOmittedMoves.
@@ -67,6 +73,26 @@ func (l *CommitState) removeOmittedMoves(capture *snapshot.Capture, changes chan
 	}
 	maps.DeleteFunc(moves, func(target, _ string) bool { return omitted[target] != "" })
 	return omitted
+}
+
+// listRemovedOutputs returns pb.Commit.RemovedOutputs: the sources of omittedMoves, and the deleted outputs, whose moves findMoves can miss.
+func (c *commit) listRemovedOutputs(omittedMoves map[string]string) (paths [][]byte) {
+	isMoveSource, byteCount := map[string]bool{}, 0
+	for _, source := range omittedMoves {
+		isMoveSource[source] = true
+	}
+	for change := range c.changes.all() {
+		saved := change.before
+		isRemoved := saved.Exists() && saved.Kind != manifest.Directory && (change.after.Kind != saved.Kind || isMoveSource[saved.Path])
+		if !isRemoved || !c.isRegenerableIn(saved.Path, c.savedTree) {
+			continue
+		}
+		if byteCount += len(saved.Path); len(paths) == maxRemovedOutputs || byteCount > maxRemovedOutputBytes {
+			return [][]byte{{}}
+		}
+		paths = append(paths, []byte(saved.Path))
+	}
+	return paths
 }
 
 // undoDroppedMoves follows mergeStructure in a rebase, which decides each path alone. Where it dropped the target of one of omittedMoves, it keeps the source.

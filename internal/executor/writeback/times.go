@@ -41,6 +41,8 @@ type timePlan struct {
 	rankedTimes  []int64
 	ranksOutputs bool
 	outputInputs [][]byte
+	// removedOutputs is pb.Commit.RemovedOutputs.
+	removedOutputs [][]byte
 	// isBackdated has the outputs that are saved without a changed input.
 	isBackdated map[string]bool
 }
@@ -79,7 +81,8 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 	if err := c.retainMoves(ctx); err != nil {
 		return err
 	}
-	if c.isRequiredOutput, _, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
+	var omittedMoves map[string]string
+	if c.isRequiredOutput, omittedMoves, err = c.findRequiredOutputs(ctx, c.capture, c.changes); err != nil {
 		return err
 	}
 	touches := c.findTouches(ctx, c.capture)
@@ -108,6 +111,7 @@ func (c *commit) planTimes(ctx context.Context) (err error) {
 			return err
 		}
 		c.addLocalTimes()
+		c.times.removedOutputs = c.listRemovedOutputs(omittedMoves)
 	}
 	c.rankTimes()
 	c.addDirectoryTimes()

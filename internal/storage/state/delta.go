@@ -34,6 +34,8 @@ type editor struct {
 	mount *pb.MountRecord
 	// rebasedGeneration is that of the commit.
 	rebasedGeneration uint64
+	// inheritedRequiredGeneration is the newest required generation of the commit's removed outputs.
+	inheritedRequiredGeneration uint64
 	// stageNumber is set if the rows are staged.
 	stageNumber uint64
 	progress    *pb.DeltaProgress
@@ -236,7 +238,7 @@ func (e *editor) applyChange(change *pb.Change, entry manifest.Entry, base uint6
 	}
 	e.resolveOverlap(old, entry, head, staged, false)
 	if e.t.getRole(change) == pb.ChangeRole_CHANGE_ROLE_REGENERABLE && e.t.isActive(format.StateVersion3) {
-		e.record.RequiredGeneration = new(head.getRequiredGeneration())
+		e.record.RequiredGeneration = new(max(head.getRequiredGeneration(), e.inheritedRequiredGeneration))
 	}
 	e.writeRow(old, entry, head, false)
 	e.record.RequiredGeneration = nil

@@ -90,6 +90,27 @@ func (e *editor) readConcurrency(commit *pb.Commit) error {
 	if c.hasChanges && e.progress.HasRegenerableRows || c.hasInputChanges && e.progress.HasOutputRows {
 		return apierror.New(apierror.UploadExpired, "another commit made the build outputs of stage %d stale while it was being published", e.stageNumber)
 	}
+	return e.readRemovedOutputs(commit.RemovedOutputs)
+}
+
+// readRemovedOutputs sets inheritedRequiredGeneration from paths, which is pb.Commit.RemovedOutputs.
+func (e *editor) readRemovedOutputs(paths [][]byte) error {
+	if !e.t.isActive(format.StateVersion3) {
+		return nil
+	}
+	if err := checkLimit("the number of removed_outputs", len(paths), MaxPreconditions); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		if err := validatePathOrRoot(path); err != nil {
+			return err
+		}
+		generation := e.workspace.Head
+		if len(path) > 0 {
+			generation = e.rows.findVersion(string(path), newestGeneration).getRequiredGeneration()
+		}
+		e.inheritedRequiredGeneration = max(e.inheritedRequiredGeneration, generation)
+	}
 	return nil
 }
 
