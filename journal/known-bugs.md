@@ -173,7 +173,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [A regenerable output conflicts with a concurrent build](bugs/rebuilt-output-conflicts-as-a-move.md)
 
-- **Trigger:** On the overlay backend, a run replaces a source, as `sed -i` does. It has also copied that source over a saved output with `cp -p`, or touched a saved output and then renamed it.
+- **Trigger:** On the overlay backend, a run replaces a source, as `sed -i` does, or edits and touches it. It has also copied that source over a saved output with `cp -p`, or touched a saved output and then renamed it.
 - **Cause:** The output's access time is the only evidence of its origin, and the run has set it, so it counts as the moved source.
 - **Why no fix:** A real move leaves the same evidence, and must be saved.
 - **Test:** `TestRebuiltOutputConflictsAsAMove` in `test/writeback`, as expected failures.
