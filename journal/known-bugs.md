@@ -28,6 +28,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but made creating files 20 times slower, and the suites have not run with it.
 - **Test:** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
 
+### [The repeat of a canceled Go `Put` saves a file without its first bytes](bugs/repeat-of-a-canceled-put-is-truncated.md)
+
+- **Trigger:** The context ends while `Put` reads its input, and it returns `ErrUnavailable`. A repeat with the same reader succeeds.
+- **Cause:** `upload` does not rewind a reader that a pending read may still use.
+- **Suggested fix:** Read an `io.ReaderAt` by offset, so that its position does not change. No fix was tried.
+- **Test:** `TestRepeatOfACanceledPutLacksItsFirstBytes` in `test/writeback`, as an expected failure.
+
 ### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
 - **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. `watch --after N` likewise follows the successor. An executor of an earlier release has no such ID.
@@ -41,6 +48,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The request has only a workspace ID and a number, and a loss changes neither (P3, W3, W6).
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
+
+### [A running executor misses a restore whose backup predates a `declare-lost`](bugs/restore-lowers-the-fence-index.md)
+
+- **Trigger:** Back up, run `declare-lost`, and restore that backup at the same addresses while an executor keeps running. Its `watch` skips the reused generations, and it can lose the cluster when nodes are replaced.
+- **Cause:** The restore's fence index is the backup's log index, which is below that of `declare-lost`. Executors detect only an increase (W6).
+- **Suggested fix:** Treat any change of the fence as lost history. No fix was tried.
+- **Test:** None yet.
 
 ### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)
 
@@ -80,6 +94,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
 
+### [A purge omits the fork of an expired fork](bugs/purge-omits-the-fork-of-an-expired-fork.md)
+
+- **Trigger:** A workspace with four bases has a small file. It is forked, that fork is forked, and the middle one is deleted and expires. A purge of the file reports an empty `remaining`, and the last fork still has it.
+- **Cause:** `CopiedLayers` names only the direct layer, so `listCopies` cannot pass the erased fork (Q4, Q5).
+- **Suggested fix:** Let a fork inherit the `CopiedLayers` of each layer that it copies. No fix was tried.
+- **Test:** None yet.
+
+### [A purge of an expired workspace gives a wrong answer](bugs/purge-of-an-expired-workspace-answers-wrongly.md)
+
+- **Trigger:** Purging an expired fork empties the `remaining` of its expired source's purge, although storage has the content. Or `delete WS --purge` of an expired workspace is `not_found` after a later one of its name was recovered with `undelete --as`.
+- **Cause:** `startErasure` resets the `BaseIds` of a restarted purge. `findLastDeletedID` scans no tombstones (Q4, Q5).
+- **Suggested fix:** Keep those IDs, and scan the tombstones. No fix was tried.
+- **Test:** None yet.
+
 ### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
@@ -100,6 +128,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** Storage has no record of the ID by which executors know the content (Q4).
 - **Why no fix:** Erasing every unknown workspace at a fence could erase the last copy of a file. A purge by a name that executors have cached was not tried.
 - **Test:** `TestWorkspaceWhoseCreationWasLostCannotBePurged` in `test/purge`, as an expected failure.
+
+### [After `declare-lost`, a purge omits a stopped executor](bugs/purge-omits-an-executor-of-a-lost-session.md)
+
+- **Trigger:** An executor's first session is in the lost part of the log, and it is stopped during a purge. `remaining` is empty, and its cache has the content.
+- **Cause:** `ListContentHolders` lists session records, and storage has lost that one (Q4, Q5).
+- **Suggested fix:** Report that executors may be unknown after a loss. No fix was tried.
+- **Test:** None yet.
 
 ### [An executor skips a purge that came between two losses](bugs/purge-between-two-overrides-is-skipped.md)
 
@@ -177,6 +212,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The output's access time is the only evidence of its origin, and the run has set it, so it counts as the moved source.
 - **Why no fix:** A real move leaves the same evidence, and must be saved.
 - **Test:** `TestRebuiltOutputConflictsAsAMove` in `test/writeback`, as expected failures.
+
+### [After two lost calls, the repeat of an applied commit exits 1](bugs/second-lost-call-hides-a-result.md)
+
+- **Trigger:** `commit -m TEXT` is applied and exits 76. Its repeat exits 76 before the executor stores it. `status` runs, and the mount's parent is renamed. The next repeat is `not_found`.
+- **Cause:** The second record opens a request beside the outcome, so `reportOutcome` does not report that (C3).
+- **Suggested fix:** Report the outcome if the open request may be its repeat. No fix was tried.
+- **Test:** `TestSecondLostCallHidesAnAppliedCommit` in `test/writeback`, as an expected failure.
 
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
