@@ -54,7 +54,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Trigger:** Back up, run `declare-lost`, and restore that backup at the same addresses while an executor keeps running. Its `watch` skips the reused generations, and it can lose the cluster when nodes are replaced.
 - **Cause:** The restore's fence index is the backup's log index, which is below that of `declare-lost`. Executors detect only an increase (W6).
 - **Suggested fix:** Treat any change of the fence as lost history. No fix was tried.
-- **Test:** None yet.
+- **Test:** `TestWatchContinuesAfterARestoreLowersTheFenceIndex` in `internal/storage/state`, as an expected failure. It covers the watch.
 
 ### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)
 
@@ -99,14 +99,14 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Trigger:** A workspace with four bases has a small file. It is forked, that fork is forked, and the middle one is deleted and expires. A purge of the file reports an empty `remaining`, and the last fork still has it.
 - **Cause:** `CopiedLayers` names only the direct layer, so `listCopies` cannot pass the erased fork (Q4, Q5).
 - **Suggested fix:** Let a fork inherit the `CopiedLayers` of each layer that it copies. No fix was tried.
-- **Test:** None yet.
+- **Test:** `TestPurgeOmitsTheForkOfAnExpiredFork` in `internal/storage/state`, as an expected failure.
 
 ### [A purge of an expired workspace gives a wrong answer](bugs/purge-of-an-expired-workspace-answers-wrongly.md)
 
 - **Trigger:** Purging an expired fork empties the `remaining` of its expired source's purge, although storage has the content. Or `delete WS --purge` of an expired workspace is `not_found` after a later one of its name was recovered with `undelete --as`.
 - **Cause:** `startErasure` resets the `BaseIds` of a restarted purge. `findLastDeletedID` scans no tombstones (Q4, Q5).
 - **Suggested fix:** Keep those IDs, and scan the tombstones. No fix was tried.
-- **Test:** None yet.
+- **Test:** `TestUndeleteHidesAnEarlierTombstoneFromAPurge` in `internal/storage/state`, as an expected failure. It covers the undelete.
 
 ### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
@@ -134,7 +134,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Trigger:** An executor's first session is in the lost part of the log, and it is stopped during a purge. `remaining` is empty, and its cache has the content.
 - **Cause:** `ListContentHolders` lists session records, and storage has lost that one (Q4, Q5).
 - **Suggested fix:** Report that executors may be unknown after a loss. No fix was tried.
-- **Test:** None yet.
+- **Test:** `TestPurgeOmitsAnExecutorWhoseSessionWasLost` in `test/purge`, as an expected failure.
 
 ### [An executor skips a purge that came between two losses](bugs/purge-between-two-overrides-is-skipped.md)
 
