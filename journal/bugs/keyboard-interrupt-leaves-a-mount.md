@@ -10,3 +10,4 @@
 - **Cost:** Two `sigaction` calls for each wait of those operations in the main thread. SIGINT does not interrupt their progress callback.
 - **Not covered:** A signal at the first instruction of `Mount.__enter__` or `__exit__`, which precedes any `try`, or as `mount` returns. An exception from another signal's handler.
 - **Test:** `clients/python/tests/test_interrupts.py`.
+  An independent review (by a model) added the point that the expected failure had used: the end of an operation's generator.

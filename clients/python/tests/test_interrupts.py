@@ -23,12 +23,12 @@ def install_default_handler() -> Iterator[None]:
 
 
 def interrupt_at_event(action: Callable[[], object], event_index: int) -> KeyboardInterrupt | None:
-    """Send SIGINT at one of the points in FUNCTION_NAMES where CPython runs handlers. Return None after the last."""
+    """Send SIGINT as one of FUNCTION_NAMES starts, or as a C call in it ends. Return None after the last."""
     event_count = 0
 
     def count_event(frame: FrameType, event: str, _argument: object) -> None:
         nonlocal event_count
-        if event in ("call", "c_return") and frame.f_code.co_name in FUNCTION_NAMES:
+        if event in ("call", "c_return", "c_exception") and frame.f_code.co_name in FUNCTION_NAMES:
             event_count += 1
             if event_count == event_index + 1:
                 signal.raise_signal(signal.SIGINT)
