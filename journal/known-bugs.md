@@ -222,10 +222,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
-- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
+- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6). `commit` waits 5 s for an executor that pauses before the acknowledgement.
 - **Cause:** The kernel keeps a thread until FUSE answers it.
 - **Suggested fix:** Read sources in a child process.
-- **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
+- **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs` and `TestCanceledCommitWaitsForAStalledAcknowledgement` in `test/writeback`, as expected failures.
 
 ### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
