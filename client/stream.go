@@ -57,16 +57,8 @@ func upload[Response any](ctx context.Context, c *Client,
 ) (_ *Response, resultErr error) {
 	var readErr error
 	var isComplete bool
-	if seeker, ok := content.(io.Seeker); ok {
-		if offset, err := seeker.Seek(0, io.SeekCurrent); err == nil {
-			defer func() {
-				// A read that ctx interrupted still uses content.
-				if resultErr != nil && (readErr == nil || ctx.Err() == nil) {
-					_, _ = seeker.Seek(offset, io.SeekStart) // It had this offset before.
-				}
-			}()
-		}
-	}
+	content, setOffset := trackOffset(content)
+	defer func() { setOffset(resultErr) }()
 	response, err := mutate(ctx, c, func(ctx context.Context, message *pb.UploadRequest) (*Response, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

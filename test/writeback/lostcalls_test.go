@@ -2,6 +2,8 @@ package writeback
 
 import (
 	"context"
+	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -53,4 +55,40 @@ func TestFailedPutRewindsItsReader(t *testing.T) {
 	_, err = w.getClient(0).Put(t.Context(), w.name, "file", content, client.PutOptions{BaseGeneration: 2})
 	require.NoError(t, err)
 	require.Equal(t, "content", w.readHead()["file"])
+}
+
+// cancelingReader cancels a context in each read, after it has consumed bytes.
+type cancelingReader struct {
+	io.ReadSeeker
+	cancel context.CancelFunc
+}
+
+func (r cancelingReader) Read(buffer []byte) (int, error) {
+	byteCount, _ := r.ReadSeeker.Read(buffer[:3])
+	r.cancel()
+	return byteCount, context.Canceled
+}
+
+func TestCanceledPutRewindsItsReader(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{Backend: testcluster.Copy, StorageCount: 1, ExecutorCount: 1})
+	w, path := newWorkspace(t, cluster, ""), filepath.Join(t.TempDir(), "input")
+	require.NoError(t, os.WriteFile(path, []byte("skipped content"), 0o600))
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Seek(int64(len("skipped ")), io.SeekStart)
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err = w.getClient(0).Put(ctx, w.name, "file", cancelingReader{file, cancel}, client.PutOptions{BaseGeneration: 1})
+	requireCode(t, err, client.ErrUnavailable)
+	_, err = w.getClient(0).Put(t.Context(), w.name+"-missing", "file", file, client.PutOptions{BaseGeneration: 1})
+	requireCode(t, err, client.ErrNotFound)
+	_, err = w.getClient(0).Put(t.Context(), w.name, "file", file, client.PutOptions{BaseGeneration: 1})
+	require.NoError(t, err)
+	require.Equal(t, "content", w.readHead()["file"])
+	remainder, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.Empty(t, remainder)
 }
