@@ -8,6 +8,8 @@ import (
 
 // acknowledgeCommit tells the executor that the answer to request has arrived, also just before the caller's deadline.
 func (c *Client) acknowledgeCommit(ctx context.Context, request *pb.CommitRequest) error {
+	ctx, stopDetector := c.withStallDetector(ctx)
+	defer stopDetector()
 	ctx, cancel := withCleanupTimeout(ctx)
 	defer cancel()
 	_, err := mutate(ctx, c, c.service.AcknowledgeCommit,

@@ -13,7 +13,7 @@ import (
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
-// slowExecutor never answers Mount, and needs 4 s for a clean-up. If it is paused, it answers nothing.
+// slowExecutor never answers Mount, and needs 4 s for a clean-up. If it is paused, it answers only Commit.
 type slowExecutor struct {
 	pbconnect.ExecutorServiceClient
 	isPaused bool
@@ -40,6 +40,14 @@ func (e slowExecutor) CancelMount(ctx context.Context, _ *pb.CancelMountRequest)
 }
 
 func (e slowExecutor) Unmount(ctx context.Context, _ *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	return nil, e.waitForReply(ctx, 4*time.Second)
+}
+
+func (slowExecutor) Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error) {
+	return &pb.CommitResponse{NeedsAcknowledgement: true}, nil
+}
+
+func (e slowExecutor) AcknowledgeCommit(ctx context.Context, _ *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
 	return nil, e.waitForReply(ctx, 4*time.Second)
 }
 
@@ -75,6 +83,14 @@ func TestCleanupDoesNotWaitForAPausedExecutor(t *testing.T) {
 	})
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.LessOrEqual(t, overrun, 2*probeInterval)
+
+	overrun, err = measureCall(true, func(ctx context.Context, c *Client) error {
+		time.Sleep(timeout - time.Millisecond)
+		_, err := c.Commit(ctx, directory, CommitOptions{})
+		return err
+	})
+	require.NoError(t, err)
+	require.LessOrEqual(t, overrun, stallTimeout+2*probeInterval)
 
 	_, err = measureCall(false, callMount)
 	require.ErrorIs(t, err, ErrUnavailable, "an executor that answers probes gets the time to remove the mount")

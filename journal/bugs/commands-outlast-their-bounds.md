@@ -11,6 +11,7 @@
   - `ls`, and any command with `2>&1`, blocked on a stalled pipe. Every result and error now goes through a writer that gives up 1 s after `--timeout` or a signal (`TestCommandEndsWhileBothOutputsAreBlocked`).
   - A paused executor added 5 s to `mount` and 10 s to `run`, for their clean-up. They now probe it from 2 s before the deadline, and only send the clean-up to one that has been
     silent that long (`TestCleanupDoesNotWaitForAPausedExecutor`). That adds at most 0.6 s to a timeout of over 2 s. Python probes after its timeout, which adds 2 s.
+  - An executor that paused between its reply and the acknowledgement added 5 s to `commit`. The acknowledgement now probes it too, and ends about 2 s after its first probe (the same test).
   - With silent storage, a commit that had data to upload ended after 26 s. An upload now starts no attempt that would end after 20 s (`TestUploadStartsNoAttemptThatWouldOutlastItsRetryTimeout`).
 - **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off. Not measured.
 - **Open:** An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source.
