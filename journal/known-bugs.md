@@ -25,15 +25,8 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** On an overlay, a run overwrites part of a base file for the first time, syncs it with `fdatasync`, `msync` or `O_DSYNC`, and the power fails within about 5 s. The file has its base content, and `commit` reports no error.
 - **Cause:** The link that ends a copy-up waits for ext4's next journal commit, and `fdatasync` of an overwrite commits no transaction (M9). A plain overlayfs does the same.
-- **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but made creating files 20 times slower, and the suites have not run with it.
+- **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but older kernels lack the second option. `dirsync` exceeds the tested bound on a mount's disk use, and made deleting files over 100 times slower.
 - **Test:** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
-
-### [The repeat of a canceled Go `Put` saves a file without its first bytes](bugs/repeat-of-a-canceled-put-is-truncated.md)
-
-- **Trigger:** The context ends while `Put` reads its input, and it returns `ErrUnavailable`. A repeat with the same reader succeeds.
-- **Cause:** `upload` does not rewind a reader that a pending read may still use.
-- **Suggested fix:** Read an `io.ReaderAt` by offset, so that its position does not change. No fix was tried.
-- **Test:** `TestRepeatOfACanceledPutLacksItsFirstBytes` in `test/writeback`, as an expected failure.
 
 ### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
@@ -217,7 +210,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** `commit -m TEXT` is applied and exits 76. Its repeat exits 76 before the executor stores it. `status` runs, and the mount's parent is renamed. The next repeat is `not_found`.
 - **Cause:** The second record opens a request beside the outcome, so `reportOutcome` does not report that (C3).
-- **Suggested fix:** Report the outcome if the open request may be its repeat. No fix was tried.
+- **Why no fix:** The second call may be a new commit, for which that result would be a false success.
 - **Test:** `TestSecondLostCallHidesAnAppliedCommit` in `test/writeback`, as an expected failure.
 
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)

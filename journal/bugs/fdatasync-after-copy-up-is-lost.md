@@ -20,8 +20,9 @@ after `chmod` and after a rename, and one synced by `msync` or `O_DSYNC`. The ti
 
 - `data=journal` was also built into the executor, where it passed the tester's script, and caused a wrong result of its own. A run wrote 2,000 bytes in two calls, with another file's `fsync` between them.
   After a power loss, `commit` saved the first 1,000 bytes. Without the option the file is empty and is refused: the check for torn files relies on delayed allocation. `TestMountOfAStoppedVolumeCanBeDiscarded` failed too.
-- `dirsync` commits the journal for each creation, deletion and rename. With `fsync=strict`, which older kernels lack, it is the remaining candidate for volumes. It was not kept:
-  creating files takes 20 times as long in every default mount, and the test suites have not run with it. Without a size limit, only the operator can set `dirsync`.
+- `dirsync` commits the journal for each creation, deletion and rename. With `fsync=strict`, which older kernels lack, it covers every case on a volume. Without a size limit, only the operator can set `dirsync`.
+  `dirsync` alone was built into the executor, where it kept the plain overwrite. It was not kept: `TestMountsUseLittleDisk` then failed, with 579,092 bytes for a mount against a limit of 196,608, and the other cases stay open.
+  On a plain ext4 over a loop device, at a load of 90 to 150, copying a tree of 12,802 entries took 30 to 31 s in place of 0.9 to 2.6 s, and deleting it 36 to 72 s in place of 0.3 s (two runs each).
 - `fsync=strict` alone, ext4's `fast_commit`, and `chattr +S` on the work directory each lost the plain overwrite. `chattr +j` on it was refused, and is untested.
 
 **Test.** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
