@@ -87,19 +87,12 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The bug's file has the proof, and `journal/modification-times.md` three rules that failed.
 - **Test:** `TestUndeclaredOutputOfAnOldInputLooksCurrent` in `test/knownbugs`, as an expected failure.
 
-### [A purge omits the fork of an expired fork](bugs/purge-omits-the-fork-of-an-expired-fork.md)
+### [A purge omits the fork of an earlier release's expired fork](bugs/purge-omits-the-fork-of-an-expired-fork.md)
 
-- **Trigger:** A workspace with four bases has a small file. It is forked, that fork is forked, and the middle one is deleted and expires. A purge of the file reports an empty `remaining`, and the last fork still has it.
-- **Cause:** `CopiedLayers` names only the direct layer, so `listCopies` cannot pass the erased fork (Q4, Q5).
-- **Suggested fix:** Let a fork inherit the `CopiedLayers` of each layer that it copies. No fix was tried.
-- **Test:** `TestPurgeOmitsTheForkOfAnExpiredFork` in `internal/storage/state`, as an expected failure.
-
-### [A purge of an expired workspace gives a wrong answer](bugs/purge-of-an-expired-workspace-answers-wrongly.md)
-
-- **Trigger:** Purging an expired fork empties the `remaining` of its expired source's purge, although storage has the content. Or `delete WS --purge` of an expired workspace is `not_found` after a later one of its name was recovered with `undelete --as`.
-- **Cause:** `startErasure` resets the `BaseIds` of a restarted purge. `findLastDeletedID` scans no tombstones (Q4, Q5).
-- **Suggested fix:** Keep those IDs, and scan the tombstones. No fix was tried.
-- **Test:** `TestUndeleteHidesAnEarlierTombstoneFromAPurge` in `internal/storage/state`, as an expected failure. It covers the undelete.
+- **Trigger:** A fork copied its source, was forked, and expired before format version 3. Or release 1e12859 made that middle fork, and it expired at any version. A purge of a small file of the source omits the last fork.
+- **Cause:** Only the middle fork's records linked the two, and it left no copy link (Q4, Q5).
+- **Why no fix:** Versions 1 and 2 must erase those records as the releases do. A fork of version 1 has no ID of its source, and no fix was tried for it.
+- **Test:** `TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2` in `internal/storage/state`, as an expected failure.
 
 ### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 

@@ -129,12 +129,12 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 			return
 		}
 		if t.isActive(format.StateVersion3) && t.getPack(packID).GetReferenceCount() > 1 {
-			t.removeTombstone(workspaceID) // Only this reference shows which other workspaces have its content.
+			t.disableTombstone(workspaceID) // Only this reference shows which other workspaces have its content.
 		}
 		t.releasePack(workspace, packID)
 	}
 	if !workspace.HashesSummaryKeys {
-		t.removeTombstone(workspaceID) // Only its rows show some of the forks of version 1.
+		t.disableTombstone(workspaceID) // Only its rows show some of the forks of version 1.
 	}
 	for _, reference := range workspace.Stages {
 		t.abortStage(t.getStage(reference.Id))
@@ -143,6 +143,7 @@ func (t *transaction) purgeWorkspace(workspaceID []byte, budget *workBudget) {
 		t.deletePrefix(makeKey(table, workspaceID))
 	}
 	t.addBasePins(workspace, -1)
+	t.releaseCopiedLayers(workspace)
 	budget.spend(len(workspaceTables) + len(workspace.Bases))
 	t.delete(makeKey(tableWorkspace, workspaceID))
 }

@@ -11,16 +11,21 @@ import (
 // Executors' caches outlast the retention of a deleted workspace. So its name leads to a tombstone for as long as a purge
 // would be recorded, from which a purge can start. Since version 3.
 //
-// A purge must name every fork that has the content. If erasing the workspace erases the evidence for one, the tombstone goes too.
+// A purge must name every fork that has the content. If erasing the workspace erases the evidence for one, the tombstone is disabled.
+// A disabled tombstone has no head. It starts no purge, and only orders the deletions of its name. A workspace that was purged as a whole
+// has one with purged_before for as long as that purge is recorded.
 
 func (s *store) getTombstone(workspaceID []byte) *pb.WorkspaceRecord {
 	return getRecord[pb.WorkspaceRecord](s, makeKey(tableTombstone, workspaceID))
 }
 
-// findExpiredWorkspace returns nil unless the workspace has a tombstone. It prefers the record of one that is still stored.
+// findExpiredWorkspace returns nil unless the workspace has an enabled tombstone. It prefers the record of one that is still stored.
 func (s *store) findExpiredWorkspace(workspaceID []byte) (_ *pb.WorkspaceRecord, isStored bool) {
 	tombstone := s.getTombstone(workspaceID)
-	if workspace := s.getWorkspace(workspaceID); workspace != nil && tombstone != nil {
+	if tombstone.GetHead() == 0 {
+		return nil, false
+	}
+	if workspace := s.getWorkspace(workspaceID); workspace != nil {
 		return workspace, true
 	}
 	return tombstone, false
@@ -56,6 +61,32 @@ func isDeletedAfter(workspace, other *pb.WorkspaceRecord) bool {
 	return cmp.Or(cmp.Compare(workspace.DeletedClock, other.DeletedClock), cmp.Compare(workspace.DeletedNs, other.DeletedNs)) > 0
 }
 
+func (t *transaction) saveDisabledTombstone(workspace *pb.WorkspaceRecord, purgedBefore uint64) {
+	t.setRecord(makeKey(tableTombstone, workspace.Id), &pb.WorkspaceRecord{
+		Id: workspace.Id, Name: workspace.Name, DeletedClock: workspace.DeletedClock, DeletedNs: workspace.DeletedNs, PurgedBefore: purgedBefore,
+	})
+}
+
+func (t *transaction) disableTombstone(workspaceID []byte) {
+	if tombstone := t.getTombstone(workspaceID); tombstone.GetHead() > 0 {
+		t.saveDisabledTombstone(tombstone, 0)
+	}
+}
+
+// addPurgedTombstone makes the name of a deleted workspace lead a repeat to its purge.
+func (t *transaction) addPurgedTombstone(workspace *pb.WorkspaceRecord) {
+	if t.updateDeletedName(workspace); t.isActive(format.StateVersion3) {
+		t.saveDisabledTombstone(workspace, allGenerations)
+	}
+}
+
+// expireTombstone leaves the tombstone of a purged workspace to prunePurge.
+func (t *transaction) expireTombstone(workspaceID []byte) {
+	if t.getTombstone(workspaceID).GetPurgedBefore() != allGenerations {
+		t.removeTombstone(workspaceID)
+	}
+}
+
 func (t *transaction) removeTombstone(workspaceID []byte) {
 	if !t.isActive(format.StateVersion3) {
 		return
@@ -69,11 +100,14 @@ func (t *transaction) removeTombstone(workspaceID []byte) {
 // purgeExpiredWorkspace starts the erasure of a result of findExpiredWorkspace, and of its bases that no name leads to.
 // The workspace may have released those already, which would otherwise start their erasure.
 func (t *transaction) purgeExpiredWorkspace(workspace *pb.WorkspaceRecord, isStored bool, copies []*pb.WorkspaceCopy) {
-	startErasure := func(workspace *pb.WorkspaceRecord, isStored bool, copies []*pb.WorkspaceCopy) {
+	startErasure := func(workspace *pb.WorkspaceRecord, isStored bool, copies []*pb.WorkspaceCopy, extraBaseIDs [][]byte) {
 		workspace.PurgedBefore = allGenerations
 		if t.startErasure(workspace, copies); isStored {
 			t.saveWorkspace(workspace)
 		}
+		record := t.getPurge(workspace.Id)
+		record.BaseIds = append(record.BaseIds, extraBaseIDs...)
+		t.savePurge(record, 0)
 	}
 	var erasedBaseIDs [][]byte
 	for _, reference := range workspace.Bases {
@@ -81,16 +115,14 @@ func (t *transaction) purgeExpiredWorkspace(workspace *pb.WorkspaceRecord, isSto
 		case base == nil:
 			baseID := reference.WorkspaceId
 			erasedBaseIDs = append(erasedBaseIDs, baseID)
-			startErasure(&pb.WorkspaceRecord{Id: baseID, Name: t.getPurge(baseID).GetName(), RootId: getBaseRootID(workspace, reference)}, false, nil)
+			previous := t.getPurge(baseID) // Only this record still has the bases of a purged and erased workspace.
+			startErasure(&pb.WorkspaceRecord{Id: baseID, Name: previous.GetName(), RootId: getBaseRootID(workspace, reference)}, false, nil, previous.GetBaseIds())
 		case base.Status == statusHidden || base.Status == statusPurging:
-			startErasure(base, true, nil)
+			startErasure(base, true, nil, nil)
 		}
 	}
-	startErasure(workspace, isStored, copies)
-	record := t.getPurge(workspace.Id)
-	record.BaseIds = append(record.BaseIds, erasedBaseIDs...)
-	t.savePurge(record, 0)
-	t.delete(makeKey(tableTombstone, workspace.Id)) // The name now leads to the purge.
+	startErasure(workspace, isStored, copies, erasedBaseIDs)
+	t.addPurgedTombstone(workspace)
 }
 
 // getBaseRootID returns the root_id of a base of fork.

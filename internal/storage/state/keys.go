@@ -36,6 +36,8 @@ const (
 	tablePurgeOrder      table = 'Y' // finish index, workspace -> nothing
 	tableReservedMark    table = 'O' // workspace -> the clock of its last MarkReserved
 	tableTombstone       table = 'Z' // workspace -> the part of its WorkspaceRecord that a purge needs after its retention
+	tableCopyLink        table = 'I' // erased workspace -> a WorkspaceRecord with its copied_layers
+	tableCopyReference   table = 'J' // copied layer [, fork] -> the layer's generation
 
 	// The keys of these tables continue with a workspace ID.
 	tableRow           table = 'r' // path, NUL, ^generation [, stage number] -> RowRecord

@@ -94,12 +94,10 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 		t.saveWorkspace(workspace)
 		return &pb.Result{}, nil
 	}
-	// Its name in tableDeletedName leads a repeat to the record.
 	if workspace.Status == statusLive {
 		t.markDeleted(r, workspace)
-	} else {
-		t.updateDeletedName(workspace)
 	}
+	t.addPurgedTombstone(workspace)
 	t.discardWorkspace(workspace)
 	return &pb.Result{}, nil
 }
@@ -107,6 +105,7 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 // registerCopy follows the start of a fork, which copies all that its copied layers store. If that includes
 // purged content, the fork is erased too once it is published. It reads and saves the records of those layers.
 func (t *transaction) registerCopy(fork *pb.WorkspaceRecord) {
+	t.addCopyReferences(fork)
 	for _, reference := range fork.CopiedLayers {
 		layer := t.getWorkspace(reference.WorkspaceId)
 		layer.CopiedIndex = t.global.Index
@@ -224,6 +223,7 @@ func (t *transaction) prunePurge(workspaceID []byte, finishIndex uint64) {
 		return
 	} else if workspace == nil {
 		t.removeDeletedName(&pb.WorkspaceRecord{Id: workspaceID, Name: record.Name})
+		t.removeTombstone(workspaceID)
 	}
 	t.delete(makePurgeOrderKey(record))
 	t.delete(makeKey(tablePurge, workspaceID))

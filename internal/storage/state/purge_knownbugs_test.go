@@ -65,3 +65,19 @@ func TestPurgeBetweenTwoFencesIsNotListedAtVersion2(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
+	createDeepFork(c)
+	c.Fork("w", 2, "child")
+	c.Fork("child", 0, "grandchild")
+	expireWorkspace(c, "child")
+	c.RaiseFormatVersion()
+	expectedfailure.Run(t, "purge-omits-the-fork-of-an-expired-fork", `^the purge omits the fork`, func() error {
+		if !slices.Contains(finishPurge(t, c, "w", 3).Forks, "grandchild") {
+			return errors.New("the purge omits the fork that has the content")
+		}
+		return nil
+	})
+}

@@ -37,6 +37,7 @@ const (
 	timerPurge            timerKind = 'p' // workspace
 	timerPurgeRecord      timerKind = 'x' // workspace -> finish index
 	timerTombstone        timerKind = 'z' // workspace
+	timerCopyLink         timerKind = 'i' // workspace
 	timerReservedMark     timerKind = 'm' // workspace
 
 	// These timers have the duration 0, and start at their deadline.
@@ -86,10 +87,11 @@ func (t *transaction) applyTick(r request, tick *pb.Tick) *pb.Result {
 	fire(timerForkExpiry, 0, func(workspaceID, _ []byte, _ *workBudget) { t.expireFork(r, workspaceID) })
 	fire(timerDeletedWorkspace, t.global.RetentionNs, func(workspaceID, _ []byte, _ *workBudget) { t.expireDeletedWorkspace(workspaceID) })
 	purgeRecordDuration := max(t.global.RetentionNs, int64(minPurgeRecordDuration))
-	fire(timerTombstone, purgeRecordDuration, func(workspaceID, _ []byte, _ *workBudget) { t.removeTombstone(workspaceID) })
+	fire(timerTombstone, purgeRecordDuration, func(workspaceID, _ []byte, _ *workBudget) { t.expireTombstone(workspaceID) })
 	fire(timerPurgeRecord, purgeRecordDuration, func(workspaceID, finishIndex []byte, _ *workBudget) {
 		t.prunePurge(workspaceID, decodeNumber(finishIndex))
 	})
+	fire(timerCopyLink, purgeRecordDuration, func(workspaceID, _ []byte, budget *workBudget) { t.pruneCopyLink(workspaceID, budget) })
 	fire(timerReservedMark, int64(reservedMarkDuration), func(workspaceID, _ []byte, _ *workBudget) { t.expireReservedMark(workspaceID) })
 	fire(timerPurge, 0, func(workspaceID, _ []byte, budget *workBudget) { t.purgeWorkspace(workspaceID, budget) })
 	return result

@@ -63,37 +63,39 @@ func (v *View) newPurgeOperation(workspace *pb.WorkspaceRecord, before uint64) *
 	}
 }
 
-// findLastDeletedID returns nil if no deleted workspace has this name.
+// findLastDeletedID returns nil if no deleted workspace has this name, or if the last one can no longer be purged.
 // If a later one was recovered, tableDeletedName has no entry for it, or that of an earlier tombstone.
 func (v *View) findLastDeletedID(name string) []byte {
 	var last *pb.WorkspaceRecord
 	if deletedID := v.get(makeKey(tableDeletedName, []byte(name))); deletedID != nil {
-		if last = v.getTombstone(deletedID); last == nil {
+		if last = v.getTombstone(deletedID); last == nil || last.PurgedBefore == allGenerations {
 			return deletedID
 		}
 	}
-	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
-		workspace := decodeRecord[pb.WorkspaceRecord](value)
-		if workspace.Name == name && workspace.Status == statusDeleted && (last == nil || isDeletedAfter(workspace, last)) {
-			last = workspace
+	for _, table := range []table{tableWorkspace, tableTombstone} {
+		for _, value := range v.scan(makeKey(table), nil) {
+			workspace := decodeRecord[pb.WorkspaceRecord](value)
+			isDeleted := table == tableTombstone || workspace.Status == statusDeleted
+			if workspace.Name == name && isDeleted && (last == nil || isDeletedAfter(workspace, last)) {
+				last = workspace
+			}
 		}
+	}
+	if last.GetHead() == 0 && last.GetPurgedBefore() != allGenerations {
+		return nil
 	}
 	return last.GetId()
 }
 
 // listCopies returns the forks that copied from source or from such a fork, and the workspaces that share a pack with it.
 func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*pb.WorkspaceCopy) {
-	// forks is indexed by the ID of a copied layer. Each element has the fork's ID and the layer's generation.
-	forks := map[string][]*pb.BaseReference{}
+	forks, workspaces := v.readCopyGraph()
 	var unknownOrigins []*pb.WorkspaceRecord
-	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
-		other := decodeRecord[pb.WorkspaceRecord](value)
+	for _, other := range workspaces {
 		if !bytes.Equal(other.Id, source.Id) && v.hasUnknownOrigin(other) {
 			unknownOrigins = append(unknownOrigins, other)
 		}
-		for _, layer := range slices.Concat(other.CopiedLayers, v.findVersion1Source(other, source)) {
-			forks[string(layer.WorkspaceId)] = append(forks[string(layer.WorkspaceId)], &pb.BaseReference{WorkspaceId: other.Id, Generation: layer.Generation})
-		}
+		forks.addFork(other.Id, v.findVersion1Source(other, source))
 	}
 	isOfPurged := map[string]bool{}
 	var visitForks func(workspaceID string, before uint64)
@@ -124,7 +126,9 @@ func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*
 			visitForks(string(forkID), allGenerations)
 		}
 	}
-	delete(isOfPurged, string(source.Id))
+	maps.DeleteFunc(isOfPurged, func(workspaceID string, _ bool) bool {
+		return workspaceID == string(source.Id) || v.getWorkspace([]byte(workspaceID)) == nil
+	})
 	for _, workspaceID := range slices.Sorted(maps.Keys(isOfPurged)) {
 		copies = append(copies, &pb.WorkspaceCopy{WorkspaceId: []byte(workspaceID), IsOfPurgedGeneration: isOfPurged[workspaceID]})
 	}
@@ -223,10 +227,9 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 			addName(workspace)
 		}
 	}
-	for _, copied := range record.Copies {
-		if fork := v.getWorkspace(copied.WorkspaceId); fork != nil && copied.IsOfPurgedGeneration {
-			if heldBefore[string(fork.Id)] = fork.PurgedBefore; fork.PurgedBefore <= 1 {
-				heldBefore[string(fork.Id)] = allGenerations
+	for forkID, before := range v.listHoldingCopies(record) {
+		if fork := v.getWorkspace([]byte(forkID)); fork != nil {
+			if heldBefore[forkID] = before; fork.PurgedBefore <= 1 {
 				addName(fork)
 			}
 		}
@@ -250,6 +253,38 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// listHoldingCopies maps the ID of each copy of a purged generation, which may be erased, to the generation below which it has the content.
+// record.Copies lacks the forks that have copied a holder since the purge was planned.
+func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]uint64 {
+	forks, _ := v.readCopyGraph()
+	var pendingIDs [][]byte
+	addForks := func(workspaceID []byte, before uint64) {
+		for _, fork := range forks[string(workspaceID)] {
+			if fork.Generation < before {
+				pendingIDs = append(pendingIDs, fork.WorkspaceId)
+			}
+		}
+	}
+	addForks(record.WorkspaceId, record.BeforeGeneration)
+	for _, copied := range record.Copies {
+		if copied.IsOfPurgedGeneration {
+			pendingIDs = append(pendingIDs, copied.WorkspaceId)
+		}
+	}
+	heldBefore := map[string]uint64{}
+	for ; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
+		if forkID := pendingIDs[0]; heldBefore[string(forkID)] == 0 {
+			before := v.getWorkspace(forkID).GetPurgedBefore()
+			if before <= 1 {
+				before = allGenerations
+			}
+			heldBefore[string(forkID)] = before
+			addForks(forkID, before)
+		}
+	}
+	return heldBefore
 }
 
 // hidesPurgedRows reports whether a fork's purged generations had content that stays in a base which only forks can read.

@@ -1,0 +1,164 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/storage/state/statetest"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// createDeepFork creates "w" with four bases, so that its forks copy its layer. Its generation 2 has the secret, and 3 does not.
+func createDeepFork(c *statetest.Cluster) {
+	names := []string{"base0", "base1", "base2", "base3", "w"}
+	c.Create(names[0])
+	for index, name := range names[:4] {
+		var texts []string
+		for fileIndex := range 30 {
+			texts = append(texts, fmt.Sprintf("%s-%d=1", name, fileIndex))
+		}
+		c.Fork(name, c.Commit(name, statetest.NewDelta(texts...)), names[index+1])
+	}
+	c.Commit("w", statetest.NewDelta("secret="+secret, "kept=1"))
+	c.Commit("w", statetest.NewDelta("-secret"))
+}
+
+// advancePurgeRecordDurations fires the timers of tombstones, purges and copy links count times.
+func advancePurgeRecordDurations(c *statetest.Cluster, count int) {
+	for range count {
+		c.Advance(8 * 24 * time.Hour)
+	}
+}
+
+func requireEmptyTables(t *testing.T, c *statetest.Cluster, tables ...string) {
+	t.Helper()
+	for _, table := range tables {
+		require.Zero(t, c.CountRecords()[table], table)
+	}
+}
+
+func TestPurgeCoversTheForksOfExpiredForks(t *testing.T) {
+	for _, forkVersion := range []format.StateVersion{format.StateVersion2, format.StateVersion3} {
+		for _, durationCount := range []int{0, 6} {
+			t.Run(fmt.Sprintf("forked at version %d, after %d record durations", forkVersion, durationCount), func(t *testing.T) {
+				c := statetest.NewAtVersion1(t)
+				c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: forkVersion, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
+				createDeepFork(c)
+				for index, prefix := range []string{"early", "late"} {
+					c.Fork("w", uint64(2+index), prefix+"1")
+					c.Fork(prefix+"1", 0, prefix+"2")
+					c.Fork(prefix+"2", 0, prefix+"3")
+				}
+				c.RaiseFormatVersion()
+				for _, name := range []string{"early1", "early2", "late2", "late1"} {
+					expireWorkspace(c, name)
+				}
+				advancePurgeRecordDurations(c, durationCount)
+				require.Equal(t, []string{"early3"}, finishPurge(t, c, "w", 3).Forks)
+				finishPurge(t, c, "early3", 0)
+				require.Empty(t, finishPurge(t, c, "w", 3).Forks)
+				require.False(t, isSecretStored(t, c))
+
+				expireWorkspace(c, "late3")
+				expireWorkspace(c, "w")
+				finishPurge(t, c, "w", 0)
+				advancePurgeRecordDurations(c, 4)
+				requireEmptyTables(t, c, "I", "J")
+			})
+		}
+	}
+}
+
+func TestCopyLinksOfAChainAreCompressedAndRemoved(t *testing.T) {
+	c := statetest.New(t)
+	createDeepFork(c)
+	c.Fork("w", 2, "0")
+	for index := range 10 {
+		c.Fork(fmt.Sprint(index), 0, fmt.Sprint(index+1))
+		expireWorkspace(c, fmt.Sprint(index))
+	}
+	advancePurgeRecordDurations(c, 3)
+	require.Equal(t, 1, c.CountRecords()["I"])
+	expireWorkspace(c, "10")
+	advancePurgeRecordDurations(c, 1)
+	requireEmptyTables(t, c, "I", "J")
+}
+
+func TestRepeatedPurgeListsALaterCopyOfAHolder(t *testing.T) {
+	c := statetest.New(t)
+	createDeepFork(c)
+	c.Fork("w", 2, "child")
+	require.Equal(t, []string{"child"}, finishPurge(t, c, "w", 3).Forks)
+	c.Fork("child", 0, "grandchild")
+	require.Equal(t, []string{"child", "grandchild"}, finishPurge(t, c, "w", 3).Forks)
+	expireWorkspace(c, "child")
+	require.Equal(t, []string{"grandchild"}, finishPurge(t, c, "w", 3).Forks)
+
+	finishPurge(t, c, "grandchild", c.Commit("grandchild", statetest.NewDelta("-secret")))
+	c.Fork("grandchild", 0, "unaffected")
+	require.Empty(t, finishPurge(t, c, "w", 3).Forks)
+	require.False(t, isSecretStored(t, c))
+}
+
+func TestPurgeOfAnExpiredForkKeepsTheHoldersOfItsBase(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("source", "secret="+secret)
+	c.Fork("source", 0, "sibling")
+	c.Commit("sibling", statetest.NewDelta("-secret"))
+	c.Fork("source", 0, "first")
+	c.Fork("first", c.Commit("first", statetest.NewDelta("other=1")), "second")
+	for _, name := range []string{"source", "second", "first"} {
+		expireWorkspace(c, name)
+	}
+	for _, name := range []string{"first", "second", "first"} {
+		require.Equal(t, []string{"sibling"}, finishPurge(t, c, name, 0).Forks, name)
+	}
+}
+
+func TestPurgeFindsItsWorkspaceAfterAnUndeletionOfThatName(t *testing.T) {
+	for name, removeWorkspace := range map[string]func(*testing.T, *statetest.Cluster){
+		"expired": func(_ *testing.T, c *statetest.Cluster) { expireWorkspace(c, "w") },
+		"purged":  func(t *testing.T, c *statetest.Cluster) { finishPurge(t, c, "w", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := statetest.New(t)
+			c.Create("w", "older=1")
+			deleteWorkspace(c, "w")
+			c.Advance(time.Second)
+			expectedID := createWithSecret(c, "w")
+			removeWorkspace(t, c)
+			for index := range 2 {
+				c.Create("w")
+				deleteWorkspace(c, "w")
+				c.Accept(statetest.NewCommand(&pb.UndeleteWorkspace{Workspace: "w", NewName: fmt.Sprint("recovered", index)}))
+				for range 2 {
+					plan, result := applyPurge(t, c, "w", 0)
+					requireCode(t, "", result)
+					require.Equal(t, expectedID, plan.WorkspaceId)
+				}
+			}
+			finishPurge(t, c, "w", 0)
+			advancePurgeRecordDurations(c, 3)
+			requireEmptyTables(t, c, "X", "Y", "Z", "D")
+		})
+	}
+}
+
+func TestPurgeTakesNoOlderTombstoneForAnUnpurgeableWorkspace(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("w")
+	expireWorkspace(c, "w")
+	delta := c.MoveToPack(statetest.NewDelta("secret=" + secret))
+	for _, name := range []string{"w", "holder"} {
+		c.Create(name)
+		c.Commit(name, delta)
+	}
+	expireWorkspace(c, "w")
+	_, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", Delete: true})
+	require.True(t, apierror.HasCode(err, apierror.NotFound), err)
+}
