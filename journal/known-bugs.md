@@ -42,13 +42,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
-### [A running executor misses a restore whose backup predates a `declare-lost`](bugs/restore-lowers-the-fence-index.md)
-
-- **Trigger:** Back up, run `declare-lost`, and restore that backup at the same addresses while an executor keeps running. Its `watch` skips the reused generations, and it can lose the cluster when nodes are replaced.
-- **Cause:** The restore's fence index is the backup's log index, which is below that of `declare-lost`. Executors detect only an increase (W6).
-- **Suggested fix:** Treat any change of the fence as lost history. No fix was tried.
-- **Test:** `TestWatchContinuesAfterARestoreLowersTheFenceIndex` in `internal/storage/state`, as an expected failure. It covers the watch.
-
 ### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)
 
 - **Trigger:** A commit with a key or a precondition exits 76 and is not applied. `commit --to-fork`, or one with over 3 KiB of other preconditions, then exits 76 before the executor stores it. The next plain commit saves to the workspace under the first one's conditions. Also, `mounts` shows no `problem` for a request or result that only a client's record names.

@@ -127,7 +127,7 @@ func (s *service) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 		defer cancel()
 		_ = s.replica.WaitForOtherLeader(ctx, leaderID) // An unchanged status is an answer too.
 	} else if index := request.GetKnownMembershipIndex(); index != 0 && s.replica.Status().LeaderID != 0 {
-		if s.replica.getGlobal().GetFenceIndex() <= request.GetKnownFenceIndex() {
+		if s.replica.getGlobal().GetFenceIndex() == request.GetKnownFenceIndex() {
 			ctx, cancel := context.WithTimeout(ctx, storageclient.MembershipPollPeriod)
 			defer cancel()
 			_ = s.replica.WaitForConfiguration(ctx, index) // So is an unchanged membership.

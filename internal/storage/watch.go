@@ -62,6 +62,12 @@ func (n *changeNotifier) notify(command *pb.Command, result *pb.Result) {
 // PollChanges runs on the leader, because a follower learns of a commit only with the next entry or heartbeat.
 // Applied generations are final, so only an empty answer needs a read barrier, which covers the commits of earlier leaders.
 func (s *service) PollChanges(ctx context.Context, request *pb.PollChangesRequest) (*pb.PollChangesResponse, error) {
+	// A lower fence index means that this node is catching up, or that an older backup was restored. A linearizable read excludes the former.
+	if s.replica.getGlobal().GetFenceIndex() < request.GetFenceIndex() {
+		if err := s.replica.waitForRead(ctx, 0); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.checkLeader(); err != nil {
 		return nil, err
 	}

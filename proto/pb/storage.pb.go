@@ -1970,7 +1970,7 @@ type GetNodeStatusRequest struct {
 	// The response repeats it. It shows whether a link carries large packets.
 	Padding []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	// If set, a node that knows a leader delays its answer for up to 5 s, until the membership has changed after this log index.
-	// It does not if its fence_index exceeds known_fence_index. A build that supports only version 2 never does.
+	// It does not if its fence_index differs from known_fence_index. A build that supports only version 2 never does.
 	KnownMembershipIndex uint64 `protobuf:"varint,4,opt,name=known_membership_index,json=knownMembershipIndex,proto3" json:"known_membership_index,omitempty"`
 	KnownFenceIndex      uint64 `protobuf:"varint,5,opt,name=known_fence_index,json=knownFenceIndex,proto3" json:"known_fence_index,omitempty"`
 	// The node first applies everything that was committed before the request, or fails. A build that supports only version 2 ignores it.
@@ -2074,7 +2074,7 @@ type GetNodeStatusResponse struct {
 	ErasedIndex uint64 `protobuf:"varint,20,opt,name=erased_index,json=erasedIndex,proto3" json:"erased_index,omitempty"`
 	// As the leader, this node would have the free space to accept commits.
 	HasFreeSpace bool `protobuf:"varint,21,opt,name=has_free_space,json=hasFreeSpace,proto3" json:"has_free_space,omitempty"`
-	// GlobalRecord.fence_index. When it rises, later log indexes and terms may have been used before, by entries that were lost.
+	// GlobalRecord.fence_index. When it changes, later log indexes and terms may have been used before, by entries that were lost.
 	FenceIndex uint64 `protobuf:"varint,22,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
 	// As in ProposeResponse.
 	MayHaveLostChunks bool `protobuf:"varint,35,opt,name=may_have_lost_chunks,json=mayHaveLostChunks,proto3" json:"may_have_lost_chunks,omitempty"`

@@ -177,7 +177,7 @@ type PollChangesRequest struct {
 	AfterGeneration uint64                 `protobuf:"varint,2,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	// The last path received of the generation after after_generation, if that was incomplete.
 	AfterPath []byte `protobuf:"bytes,3,opt,name=after_path,json=afterPath,proto3" json:"after_path,omitempty"`
-	// If set, a higher GlobalRecord.fence_index gives base_expired, because after_generation may be a lost one.
+	// If set, another GlobalRecord.fence_index gives base_expired, because after_generation may be a lost one.
 	FenceIndex    *uint64 `protobuf:"varint,4,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

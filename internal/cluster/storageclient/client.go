@@ -175,11 +175,24 @@ func (c *Client) Refresh(ctx context.Context) error {
 // getNodeStatus sets the request's known_revocation_index.
 func (c *Client) getNodeStatus(ctx context.Context, api pbconnect.StorageServiceClient, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
 	request.KnownRevocationIndex = new(c.revocations.index.Load())
+	c.mutex.Lock()
+	known := logEpoch{c.fenceIndex, c.leader.term}
+	c.mutex.Unlock()
 	status, err := api.GetNodeStatus(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	c.forgetLostHistory(status.GetFenceIndex())
+	isRestored := known.isAfter(status)
+	if isRestored && !request.GetIsLinearizable() {
+		// The node may be stale. Only a linearizable status proves that the log was replaced.
+		ctx, cancel := context.WithTimeout(ctx, maxPollInterval)
+		defer cancel()
+		if current, err := c.getNodeStatus(ctx, api, &pb.GetNodeStatusRequest{IsLinearizable: true}); err == nil {
+			return current, nil
+		}
+		isRestored = false
+	}
+	c.forgetLostHistory(status, isRestored)
 	c.revocations.update(status)
 	// An older build reports its applied membership, and no index for it.
 	if index := cmp.Or(status.GetMembershipIndex(), status.GetNode().GetAppliedIndex()); status.GetLeaderId() != 0 {
@@ -205,11 +218,23 @@ func (c *Client) MayHaveLostChunks() bool {
 	return c.mayHaveLostChunks
 }
 
+// logEpoch has the values that decrease only if a backup is restored.
+type logEpoch struct{ fenceIndex, term uint64 }
+
+// isAfter reports whether status names a leader, and has a lower fence index or term. A build that supports only version 2 reports no fence index.
+func (e logEpoch) isAfter(status *pb.GetNodeStatusResponse) bool {
+	return status.GetLeaderId() != 0 && status.GetNode().GetSupportedFormatVersion() >= format.StateVersion3 &&
+		cmp.Or(cmp.Compare(e.fenceIndex, status.GetFenceIndex()), cmp.Compare(e.term, status.GetTerm())) > 0
+}
+
 // forgetLostHistory resets the log positions by which the client orders statuses and results, if storage has recovered from a loss since the last call.
-func (c *Client) forgetLostHistory(fenceIndex uint64) {
+func (c *Client) forgetLostHistory(status *pb.GetNodeStatusResponse, isRestored bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if fenceIndex > c.fenceIndex {
+	if isRestored {
+		c.clock, c.formatVersion = status.GetClock(), status.GetFormatVersion()
+	}
+	if fenceIndex := status.GetFenceIndex(); isRestored || fenceIndex > c.fenceIndex {
 		c.fenceIndex, c.membershipIndex, c.confirmedIndex, c.observedIndex, c.leader.term = fenceIndex, 0, 0, 0, 0
 		c.revocations.index.Store(0)
 	}

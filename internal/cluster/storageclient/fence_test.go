@@ -52,3 +52,39 @@ func TestStatusOfAVersion2BuildGivesNoFenceIndex(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, new(uint64(0)), fenceIndex)
 }
+
+// staleStatusAPI answers a linearizable GetNodeStatus with currentStatus.
+type staleStatusAPI struct {
+	fixedStatusAPI
+	currentStatus *pb.GetNodeStatusResponse
+}
+
+func (a staleStatusAPI) GetNodeStatus(_ context.Context, request *pb.GetNodeStatusRequest) (*pb.GetNodeStatusResponse, error) {
+	if request.GetIsLinearizable() {
+		return a.currentStatus, nil
+	}
+	return a.status, nil
+}
+
+func TestLowerFenceIndexOrTermIsAdoptedOnlyFromALinearizableStatus(t *testing.T) {
+	for name, restoredFenceIndex := range map[string]uint64{"lower fence index": 10, "equal fence index": 400} {
+		t.Run(name, func(t *testing.T) {
+			client := startFakeCluster(t, nil).client
+			members, node := client.GetMembership().GetMembers(), &pb.NodeStatus{SupportedFormatVersion: format.StateVersion3}
+			original := &pb.GetNodeStatusResponse{
+				Node: node, LeaderId: 3, Term: 9, Clock: 900, MembershipIndex: 500, FenceIndex: 400, Membership: &pb.Membership{Members: members},
+			}
+			lower := &pb.GetNodeStatusResponse{
+				Node: node, LeaderId: 1, Term: 2, Clock: 200, MembershipIndex: 410, FenceIndex: restoredFenceIndex, Membership: &pb.Membership{Members: members[:2]},
+			}
+			for _, step := range []struct{ received, expected *pb.GetNodeStatusResponse }{{original, original}, {lower, original}, {lower, lower}} {
+				_, err := client.getNodeStatus(t.Context(), staleStatusAPI{fixedStatusAPI{status: step.received}, step.expected}, &pb.GetNodeStatusRequest{})
+				require.NoError(t, err)
+				guess, _ := client.getLeaderGuess()
+				require.Equal(t, step.expected.GetLeaderId(), guess.nodeID)
+				require.Equal(t, step.expected.GetClock(), client.clock)
+				require.Len(t, client.GetMembership().GetMembers(), len(step.expected.GetMembership().GetMembers()))
+			}
+		})
+	}
+}

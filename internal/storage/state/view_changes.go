@@ -13,7 +13,7 @@ const maxChangePageLength = 16384
 // ReadChanges returns one page of the generations after after_generation. A generation that exceeds a page is alone on its pages.
 func (v *View) ReadChanges(request *pb.PollChangesRequest) (_ *pb.PollChangesResponse, err error) {
 	defer catchFailure(&err)
-	if request.FenceIndex != nil && request.GetFenceIndex() < v.getGlobal().FenceIndex {
+	if request.FenceIndex != nil && request.GetFenceIndex() != v.getGlobal().FenceIndex {
 		return nil, apierror.New(apierror.BaseExpired, "storage recovered from a loss, so the generations up to %d may have been replaced; read the workspace again",
 			request.AfterGeneration)
 	}
