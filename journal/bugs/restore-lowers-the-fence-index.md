@@ -7,5 +7,5 @@
 - **Fix:** A watch ends at any other fence index. A node that is catching up has a lower one too, so it first makes a linearizable read.
   The client answers a status with a lower fence index or term by requesting a linearizable one. If that is lower too, it resets its log indexes, term, log clock and format version. No attempt failed.
 - **Cost:** One more status request, with a timeout of 1 s, for each status that names a leader and has a stale fence index or term.
-- **Not covered:** Two restores of one backup have the same fence index. By the code, a watch and the eraser of an executor that runs through both miss the second, and the client detects it only by a lower term. This was not run.
+- **Not covered:** [Two restores of one backup have the same fence index](second-restore-keeps-the-fence-index.md).
 - **Tests:** `TestWatchEndsAfterARestoreLowersTheFenceIndex` in `internal/storage/state`, and `TestLowerFenceIndexOrTermIsAdoptedOnlyFromALinearizableStatus` in `internal/cluster/storageclient`.

@@ -75,16 +75,22 @@ func TestWatchEndsAfterARestoreLowersTheFenceIndex(t *testing.T) {
 	c.Create("w", "a=1")
 	workspace, err := c.GetView().GetWorkspace(&pb.GetWorkspaceRequest{Workspace: "w"})
 	require.NoError(t, err)
-	restoredRows := c.DB.NewBatch()
-	defer restoredRows.Close()
-	require.NoError(t, c.GetView().VisitRows(func(key, value []byte) error {
-		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
-		return errors.Join(err, restoredRows.Set(key, adopted, nil))
-	}))
+	restoredRows := adoptRows(t, c)
 	applyFence(t, c)
 	poll := &pb.PollChangesRequest{WorkspaceId: workspace.GetId(), AfterGeneration: 1, FenceIndex: new(c.GetIndex())}
 	require.NoError(t, restoredRows.Commit(pebble.NoSync))
 	c.Restart()
 	_, err = c.GetView().ReadChanges(poll)
 	require.True(t, apierror.HasCode(err, apierror.BaseExpired), "%v", err)
+}
+
+// adoptRows returns a batch that restores the current rows.
+func adoptRows(t *testing.T, c *statetest.Cluster) *pebble.Batch {
+	restoredRows := c.DB.NewBatch()
+	t.Cleanup(func() { require.NoError(t, restoredRows.Close()) })
+	require.NoError(t, c.GetView().VisitRows(func(key, value []byte) error {
+		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
+		return errors.Join(err, restoredRows.Set(key, adopted, nil))
+	}))
+	return restoredRows
 }
