@@ -208,10 +208,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
-- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6). `commit` waits 5 s for an executor that pauses before the acknowledgement.
+- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
 - **Cause:** The kernel keeps a thread until FUSE answers it.
 - **Suggested fix:** Read sources in a child process.
-- **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs` and `TestCanceledCommitWaitsForAStalledAcknowledgement` in `test/writeback`, as expected failures.
+- **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
 ### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
@@ -285,6 +285,8 @@ Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
+- A `cleanup` whose reply to an unmount is lost exits 0, and lists the removed mount under `kept` with the code `outcome_unknown`.
+- A conflict from preconditions that a commit inherited across a rebase can have an empty `error.conflicts` (X5).
 - The unmount at the end of a Python `with` block can raise after a successful commit. Kept copies whose unmount had timed out once kept their TTL.
 
 Storage and operations:
@@ -294,6 +296,7 @@ Storage and operations:
 - Receipts are not authenticated, so an executor that forges one may keep nodes `recovering` until its workspace is deleted and collected.
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
+- An executor whose data directory's device number changes, and changes back within seconds, counts as duplicated for 30 s.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.

@@ -17,5 +17,3 @@
 - **Open:** An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source.
   The clean-up of an executor that answers probes still gets 5 s for each call.
   `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs` shows the first, as an expected failure.
-  `commit` waits 5 s for an executor that pauses before the acknowledgement, because `Client.Commit` starts no stall detector. No fix was tried.
-  `TestCanceledCommitWaitsForAStalledAcknowledgement` in `test/writeback` shows that, as an expected failure.
