@@ -17,6 +17,7 @@ type Comparison struct {
 }
 
 // CompareSource reports whether workspace has the content of directory, or was created with it. It ignores modification times.
+// If the content is equal, it uploads the chunks that storage has lost.
 func (c *Client) CompareSource(ctx context.Context, workspace, directory string) (Comparison, error) {
 	path, err := encodeDirectory(directory)
 	if err != nil {

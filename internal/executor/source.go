@@ -23,10 +23,11 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 	if err != nil {
 		return nil, err
 	}
-	saved, generation, err := s.readGeneration(ctx, request.GetWorkspace(), 0)
+	saved, head, err := s.readGeneration(ctx, request.GetWorkspace(), 0)
 	if err != nil {
 		return nil, err
 	}
+	defer s.session.CloseMount(head.mountID)
 	capture, err := captureSource(ctx)
 	if err != nil {
 		return nil, err
@@ -38,32 +39,44 @@ func (s *service) CompareSource(ctx context.Context, request *pb.CompareSourceRe
 		return nil, err
 	}
 	skipped := writeback.ListUnimportedPaths(capture, locks)
+	reportIdentical := func(p *pin, tree manifest.Tree) (*pb.CompareSourceResponse, error) {
+		if err := s.writer.RepairFromSource(ctx, p.mountID, p.result, tree, capture); err != nil {
+			return nil, err
+		}
+		return &pb.CompareSourceResponse{Generation: uint64(p.request.Generation), Skipped: skipped}, nil
+	}
 	differentPath := findDifferentPath(saved, source, captured)
 	if differentPath == "" {
-		return &pb.CompareSourceResponse{Generation: uint64(generation), Skipped: skipped}, nil
+		return reportIdentical(head, saved)
 	}
-	if generation > 1 {
+	if head.request.Generation > 1 {
 		// Runs may have committed since the directory was imported.
-		first, _, err := s.readGeneration(ctx, request.GetWorkspace(), 1)
+		first, p, err := s.readGeneration(ctx, request.GetWorkspace(), 1)
 		if err != nil && !apierror.HasCode(err, apierror.NotFound) {
 			return nil, err
 		}
-		if err == nil && findDifferentPath(first, source, captured) == "" {
-			return &pb.CompareSourceResponse{Generation: 1, Skipped: skipped}, nil
+		if err == nil {
+			defer s.session.CloseMount(p.mountID)
+			if findDifferentPath(first, source, captured) == "" {
+				return reportIdentical(p, first)
+			}
 		}
 	}
 	return &pb.CompareSourceResponse{DifferentPath: []byte(differentPath), Skipped: skipped}, nil
 }
 
-// readGeneration returns the manifest of a generation, or of the newest one for 0.
-func (s *service) readGeneration(ctx context.Context, workspace string, generation uint64) (manifest.Tree, manifest.Generation, error) {
+// readGeneration returns the manifest of a generation, or of the newest one for 0, and its pin, which the caller closes.
+func (s *service) readGeneration(ctx context.Context, workspace string, generation uint64) (manifest.Tree, *pin, error) {
 	p, err := s.openPin(ctx, &pb.OpenMount{Workspace: workspace, Generation: generation})
 	if err != nil {
-		return manifest.Tree{}, 0, err
+		return manifest.Tree{}, nil, err
 	}
-	defer s.session.CloseMount(p.mountID)
 	tree, err := s.fetcher.ReadTree(ctx, p.request)
-	return tree, p.request.Generation, err
+	if err != nil {
+		s.session.CloseMount(p.mountID)
+		return manifest.Tree{}, nil, err
+	}
+	return tree, p, nil
 }
 
 // findDifferentPath returns the first path that differs in more than its modification time, or "".

@@ -49,8 +49,8 @@ type lostFileFixture struct {
 	content []byte
 }
 
-func (f lostFileFixture) putContent(path string) {
-	_, err := f.Executors[0].Client.Put(f.t.Context(), "ws", path, bytes.NewReader(f.content), client.PutOptions{BaseGeneration: 1})
+func (f lostFileFixture) putContent(workspace, path string) {
+	_, err := f.Executors[0].Client.Put(f.t.Context(), workspace, path, bytes.NewReader(f.content), client.PutOptions{BaseGeneration: 1})
 	require.NoError(f.t, err)
 }
 
@@ -116,7 +116,7 @@ func TestWriteOfLostContentIsReadable(t *testing.T) {
 		run                 func(lostFileFixture)
 	}{
 		{"put to a new path", "restore", "", func(f lostFileFixture) {
-			f.putContent("copy")
+			f.putContent("ws", "copy")
 			testcluster.WaitUntil(f.t, "collection has dropped the lost part", func() bool {
 				f.runCommand("gc")
 				return len(createBackup(f.t, f.Cluster, f.t.TempDir()).LostPacks) == 0
@@ -125,11 +125,11 @@ func TestWriteOfLostContentIsReadable(t *testing.T) {
 			require.Empty(f.t, f.listProblems("ws"))
 		}},
 		{"put to a new path", "declare-lost", "", func(f lostFileFixture) {
-			f.putContent("copy")
+			f.putContent("ws", "copy")
 			f.requireReadable("ws", "copy")
 		}},
 		{"put to the same path", "declare-lost", "", func(f lostFileFixture) {
-			f.putContent("1")
+			f.putContent("ws", "1")
 			testcluster.WaitUntil(f.t, "collection has dropped the lost pack", func() bool {
 				f.runCommand("gc")
 				return len(f.listProblems("ws")) == 0
@@ -143,9 +143,22 @@ func TestWriteOfLostContentIsReadable(t *testing.T) {
 			require.NoError(f.t, err)
 			f.requireReadable("fork", "1")
 		}},
+		{"fork of a repaired fork", "restore", "", func(f lostFileFixture) {
+			f.runCommand("fork", "ws", "parent")
+			f.putContent("parent", "1")
+			f.runCommand("fork", "parent", "child")
+			f.requireReadable("child", "1")
+		}},
+		{"import of an identical source", "declare-lost", "", func(f lostFileFixture) {
+			parent := f.NewDirectory()
+			require.NoError(f.t, os.Mkdir(filepath.Join(parent, "ws"), 0o755))
+			require.NoError(f.t, os.WriteFile(filepath.Join(parent, "ws", "1"), f.content, 0o644))
+			f.runCommand("import", parent)
+			f.requireReadable("ws", "1")
+		}},
 		{"put with an appended byte", "restore", "", func(f lostFileFixture) {
 			f.content = append(f.content, 1)
-			f.putContent("1")
+			f.putContent("ws", "1")
 			f.requireReadable("ws", "1")
 		}},
 		{"commit of a new path", "declare-lost", testcluster.Overlay, func(f lostFileFixture) {
@@ -189,7 +202,7 @@ func TestWriteOfLostContentIsReadable(t *testing.T) {
 		}},
 		{"put after a rename of the lost file", "restore", testcluster.Overlay, func(f lostFileFixture) {
 			f.commitRename()
-			f.putContent("copy")
+			f.putContent("ws", "copy")
 			f.requireReadable("ws", "renamed")
 		}},
 	} {

@@ -14,7 +14,9 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/storageclient"
 	"github.com/quillfern/snapws/internal/executor/cache"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -72,6 +74,16 @@ func (l *CommitState) repairRebasedChunks(ctx context.Context, capture *snapshot
 	return pinHolder.repairChunks(ctx, l.listLocalFiles(capture), capture.ReadChunk, next.base.Tree().All())
 }
 
+// RepairFromSource uploads the lost chunks of saved, the pinned generation, that capture has a copy of.
+func (w *Writer) RepairFromSource(ctx context.Context, mountID id.Mount, pinned *pb.Result, saved manifest.Tree, capture *snapshot.Capture) error {
+	l, err := w.openTransientState(mountID, pinned, pinned.GetGeneration().GetGeneration())
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	return l.uploadLostChunks(ctx, capture.Tree.All(), capture.ReadChunk, saved.All())
+}
+
 // listLocalFiles returns the files that capture can read without storage.
 func (l *CommitState) listLocalFiles(capture *snapshot.Capture) iter.Seq[manifest.Entry] {
 	return func(yield func(manifest.Entry) bool) {
@@ -84,8 +96,16 @@ func (l *CommitState) listLocalFiles(capture *snapshot.Capture) iter.Seq[manifes
 	}
 }
 
-// repairChunks uploads the lost chunks that are both in stored and in local. read serves the entries of local, or returns cache.ErrMissing.
+// repairChunks is uploadLostChunks without base_expired, for a caller whose own command storage refuses likewise.
 func (l *CommitState) repairChunks(ctx context.Context, local iter.Seq[manifest.Entry], read snapshot.ChunkReader, stored iter.Seq[manifest.Entry]) error {
+	if err := l.uploadLostChunks(ctx, local, read, stored); !apierror.HasCode(err, apierror.BaseExpired) {
+		return err
+	}
+	return nil
+}
+
+// uploadLostChunks uploads the lost chunks that are both in stored and in local. read serves the entries of local, or returns cache.ErrMissing.
+func (l *CommitState) uploadLostChunks(ctx context.Context, local iter.Seq[manifest.Entry], read snapshot.ChunkReader, stored iter.Seq[manifest.Entry]) error {
 	if !l.storage.MayHaveLostChunks() || l.record.GetReadOnly() {
 		return nil
 	}
@@ -123,9 +143,7 @@ func (l *CommitState) repairChunks(ctx context.Context, local iter.Seq[manifest.
 				p.missing, p.missingBytes = append(p.missing, m), p.missingBytes+int64(m.getRef().Size)
 			}
 		}
-		if err := l.attachChunks(ctx, p, read); apierror.HasCode(err, apierror.BaseExpired) {
-			return nil // Storage refuses the caller's own command likewise.
-		} else if err != nil {
+		if err := l.attachChunks(ctx, p, read); err != nil {
 			return err
 		}
 		for _, hash := range hashes {
@@ -135,12 +153,15 @@ func (l *CommitState) repairChunks(ctx context.Context, local iter.Seq[manifest.
 	return nil
 }
 
-// listLostChunks returns all of hashes if a node of an earlier release answers.
+// listLostChunks returns all of hashes if a node of an earlier release answers. For a fork, whose repair would then be refused, it asks another node.
 func (l *CommitState) listLostChunks(ctx context.Context, hashes []chunk.Hash) ([]chunk.Hash, error) {
 	request := &pb.ListLostChunksRequest{WorkspaceId: l.workspaceID.Bytes(), Hashes: chunk.JoinHashes(hashes)}
 	return storageclient.Read(ctx, l.storage, func(ctx context.Context, api pbconnect.StorageServiceClient) ([]chunk.Hash, error) {
 		response, err := api.ListLostChunks(ctx, request)
 		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			if l.isFork() {
+				return nil, apierror.New(apierror.Unavailable, "listing the lost chunks of a fork needs an upgraded storage node")
+			}
 			return hashes, nil
 		} else if err != nil {
 			return nil, err
@@ -148,6 +169,8 @@ func (l *CommitState) listLostChunks(ctx context.Context, hashes []chunk.Hash) (
 		return chunk.ParseHashes(response.GetHashes())
 	})
 }
+
+func (l *CommitState) isFork() bool { return len(l.record.GetWorkspace().GetRootId()) > 0 }
 
 // attachChunks adds the missing chunks of p to the workspace through a stage that is never published.
 // The workspace keeps an aborted stage's packs, and collection keeps each chunk that a retained generation references.
@@ -162,6 +185,9 @@ func (l *CommitState) attachChunks(ctx context.Context, p *part, read snapshot.C
 		payload, err := u.openStage(ctx)
 		if err == nil { // The empty batch checks the pin before any upload.
 			err = u.stageBatch(ctx, payload, &pb.StageDelta{})
+		}
+		if err == nil && l.isFork() { // The collector of an earlier release removes a fork's copy of an inherited row's chunk.
+			err = l.storage.RequireVersion(ctx, format.StateVersion3, "repairing the lost content of a fork")
 		}
 		if p.Packs = nil; err == nil {
 			err = u.uploadPart(ctx, p, read)

@@ -59,13 +59,12 @@ func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, p
 	if rules := pinned.GetWorkspace().GetRules(); rules != nil {
 		rules.Merge = nil
 	}
-	record := &pb.LocalMount{Workspace: pinned.GetWorkspace(), Generation: request.GetBaseGeneration(), Index: pinned.GetIndex()}
-	l, err := w.OpenCommitState(&mountstore.Mount{ID: mountID, Record: record, CommitState: &pb.CommitState{}})
+	l, err := w.openTransientState(mountID, pinned, request.GetBaseGeneration())
 	if err != nil {
 		return nil, err
 	}
 	defer l.Close()
-	l.isTransient, l.requestDescription, l.putPath = true, describePut(request), put.File.Path
+	l.requestDescription, l.putPath = describePut(request), put.File.Path
 	l.SetBase(storedBase{l, put.Base})
 	capture := snapshot.NewCapture(tree, nil, func(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
 		if put.Spool.HasChunk(entry.Chunks[index]) {
@@ -81,6 +80,17 @@ func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, p
 	commit := &pb.CommitRequest{Message: request.GetMessage(), Author: request.GetAuthor(), RequestKey: request.GetRequestKey()}
 	response, err := l.Commit(ctx, commit, func(context.Context) (*snapshot.Capture, error) { return capture, nil })
 	return l.addGenerationID(response, pinned.GetGeneration()), explainPutError(request, err)
+}
+
+// openTransientState returns the CommitState of a pin that has no mount. The caller closes it.
+func (w *Writer) openTransientState(mountID id.Mount, pinned *pb.Result, generation uint64) (*CommitState, error) {
+	record := &pb.LocalMount{Workspace: pinned.GetWorkspace(), Generation: generation, Index: pinned.GetIndex()}
+	l, err := w.OpenCommitState(&mountstore.Mount{ID: mountID, Record: record, CommitState: &pb.CommitState{}})
+	if err != nil {
+		return nil, err
+	}
+	l.isTransient = true
+	return l, nil
 }
 
 // applyToBase returns the base with the change. Content that equals the base's is no change, and keeps its time.

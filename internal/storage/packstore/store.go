@@ -50,6 +50,8 @@ type Catalog interface {
 	// GetInlineChunk returns an encoded chunk, or nil.
 	GetInlineChunk(id.Workspace, chunk.Hash) ([]byte, error)
 	ListWorkspacePacks(id.Workspace) ([]*pb.Pack, error)
+	// ListRetainedCopies returns those of hashes that are not inline, and the packs in which the workspace can rely on a copy.
+	ListRetainedCopies(_ id.Workspace, _ *pb.Membership, hashes []chunk.Hash) ([]chunk.Hash, []*pb.Pack, error)
 	// GetPack returns a record, or nil.
 	GetPack(id.Pack) (*pb.Pack, error)
 	// ListPacks returns the records with IDs above after, in order.

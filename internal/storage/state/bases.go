@@ -77,7 +77,9 @@ func (t *transaction) startFork(
 		t.registerCopy(workspace)
 		return progress // The generation predates the digest key, and copying it computes the sum.
 	}
-	if layers[0].RowCount == 0 {
+	// Since version 3, a layer without rows stays if it stores chunks: after a repair, it has the only copy of an inherited row's chunk.
+	mayHaveRepairedChunks := t.isActive(format.StateVersion3) && len(source.Bases) > 0 && source.StoredBytes > 0
+	if layers[0].RowCount == 0 && !mayHaveRepairedChunks {
 		if generation.Info.EntryCount > 0 {
 			workspace.CopiedLayers = []*pb.BaseReference{layers[0]} // There is nothing to copy, but a purge of the source must find this fork.
 		}

@@ -31,6 +31,32 @@ func (v *View) CheckNoLostPack(command *pb.Command, membership *pb.Membership) (
 	return nil
 }
 
+// ListRetainedCopies returns those of hashes that are not inline, and the packs that are not lost, in the layers up to the first that has a lost pack.
+// That layer's rows can reference chunks that no pinned generation of a later layer does, so collection may remove a later layer's copy.
+func (v *View) ListRetainedCopies(workspaceID id.Workspace, membership *pb.Membership, hashes []chunk.Hash) (packed []chunk.Hash, packs []*pb.Pack, err error) {
+	defer catchFailure(&err)
+	packed = slices.Clone(hashes)
+	for _, layerID := range v.listChunkOwners(workspaceID) {
+		packed = slices.DeleteFunc(packed, func(hash chunk.Hash) bool { return v.getInlineChunk([][]byte{layerID}, hash[:]) != nil })
+		intact, hasLostPack := v.listIntactPacks(layerID, membership)
+		if packs = append(packs, intact...); hasLostPack {
+			break
+		}
+	}
+	return packed, packs, nil
+}
+
+func (v *View) listIntactPacks(layerID []byte, membership *pb.Membership) (packs []*pb.Pack, hasLostPack bool) {
+	for packID := range v.scan(makeKey(tablePackReference, layerID), nil) {
+		if record := v.getPack(packID).GetPack(); redundancy.IsLost(membership, record) {
+			hasLostPack = true
+		} else {
+			packs = append(packs, record)
+		}
+	}
+	return packs, hasLostPack
+}
+
 // MarkInherited marks the chunks of a fork's oldest retained generation, which shows every inherited row that a later one does.
 // It does nothing unless a base may have lost a chunk, because only then can the fork have the only copy of an inherited row's chunk.
 func (v *View) MarkInherited(ctx context.Context, workspaceID id.Workspace, membership *pb.Membership, mark func(chunk.Hash)) (err error) {
