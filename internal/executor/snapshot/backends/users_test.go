@@ -68,6 +68,23 @@ func TestUserOfAnEqualNameDoesNotKeepMountBusy(t *testing.T) {
 	})
 }
 
+func TestUserOfAnExternalHardLinkDoesNotKeepCopyBusy(t *testing.T) {
+	requireMountNamespaces(t)
+	for name, script := range map[string]string{
+		"descriptor inherited from another namespace": `ln $OTHER/cached $TARGET/linked; exec unshare --mount sh -c "echo; cat" 3<$OTHER/cached`,
+		"link at the same path below the copy":        `mkdir -p $TARGET$OTHER; ln $OTHER/cached $TARGET$OTHER; exec 3<$OTHER/cached; echo; cat`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, variantCopy)
+			mount := f.mount(f.createBase(""))
+			command := newScriptCommand("/", script)
+			command.Env = append(os.Environ(), "TARGET="+mount.Target, "OTHER="+f.createSource("echo 1 > cached"))
+			f.startProcess(command)
+			require.NoError(t, mount.Unmount(t.Context(), nil))
+		})
+	}
+}
+
 const threadVariable = "SNAPSHOT_TEST_THREAD"
 
 // TestThreadInMount is a process of which only one thread, and not the first, has its working directory in $TARGET.

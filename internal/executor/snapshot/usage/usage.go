@@ -92,7 +92,7 @@ func CheckChild(parent int, path string, isNameUnique bool) error {
 					if p.isSelf && r.path == path { // The backend itself holds the directory open.
 						return false
 					}
-					if !p.isSelf && r.isInDetachedBindMount(n, parent, path) {
+					if !p.isSelf && r.isInDetachedBindMount(namespaces, parent, path) {
 						return true
 					}
 					return index == 0 && isWithin(r.path, path) || isNameUnique && strings.Contains(r.path, name) || r.isBelowDirectory(parent, name)

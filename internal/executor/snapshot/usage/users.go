@@ -140,14 +140,21 @@ func (r *reference) isFileAt(parent int, relativePath string) bool {
 	return err == nil && own.number == r.getInode().number && (r.link == "" || own.device == r.inode.device)
 }
 
-// isInDetachedBindMount reports whether r is within the directory at path in parent, through a bind mount that n lacks. r.path starts at that mount's root.
-func (r *reference) isInDetachedBindMount(n *namespace, parent int, path string) bool {
+// isInDetachedBindMount reports whether r is within the directory at path in parent, through a bind mount that is in none of namespaces. r.path starts at that mount's root.
+func (r *reference) isInDetachedBindMount(namespaces []*namespace, parent int, path string) bool {
+	// An inherited descriptor belongs to a mount of the namespace in which it was opened.
+	isMountListed := func(mountID int) bool {
+		return slices.ContainsFunc(namespaces, func(n *namespace) bool { return n.mounts[mountID] != nil })
+	}
 	if r.isFileAt(parent, filepath.Base(path)+r.path) {
-		return true
+		// In a listed mount, r.path is complete and names another hard link. A mapping has no r.link to give its mount.
+		var stat unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, r.link, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &stat)
+		return err != nil || !isMountListed(int(stat.Mnt_id))
 	}
 	// If the mount's root is a subdirectory, only a file handle gives the whole path. Opening one needs CAP_DAC_READ_SEARCH.
 	handle, mountID, err := unix.NameToHandleAt(unix.AT_FDCWD, r.link, unix.AT_SYMLINK_FOLLOW)
-	if err != nil || n.mounts[mountID] != nil {
+	if err != nil || isMountListed(mountID) {
 		return false
 	}
 	fileSystem, err := unix.Openat(parent, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
