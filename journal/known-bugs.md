@@ -213,6 +213,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Read sources in a child process.
 - **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
+### [A `KeyboardInterrupt` leaves a mount that no exception names](bugs/keyboard-interrupt-leaves-a-mount.md)
+
+- **Trigger:** The signal arrives while Python's blocking client runs its own code, and is not waiting: 6 of 222 interrupts at random times. The mount's TTL ends it.
+- **Cause:** `_run_shielded` catches an interrupt only at its `yield`. One in the loops of `run_blocking` or `execute` abandons the generator.
+- **Suggested fix:** Throw the interrupt into the generator. No fix was tried.
+- **Test:** `test_keyboard_interrupt_names_or_removes_the_mount` in `clients/python/tests/test_known_bugs.py`, as an expected failure.
+
 ### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
@@ -265,7 +272,6 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
 - A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
-- In Python, SIGINT at the first instruction of `Mount.__enter__` or `__exit__`, or an exception from another signal's handler, can [leave a mount that no exception names](bugs/keyboard-interrupt-leaves-a-mount.md).
 
 ## Leads
 

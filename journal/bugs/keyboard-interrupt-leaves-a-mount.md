@@ -1,13 +1,15 @@
-# A `KeyboardInterrupt` left a mount that no exception named
+# A `KeyboardInterrupt` leaves a mount that no exception names
 
-- **Status:** fixed.
+- **Status:** open.
 - **Found by:** an independent tester (a model).
-- **Symptom:** The signal arrived while Python's blocking client ran its own code, and was not waiting: 6 of 222 interrupts at random times left a mount.
-- **Cause:** An operation cleans up only after an exception at a `yield`. One in the loops of `run_blocking` or `execute` abandoned the generator.
+- **Trigger:** The signal arrives while Python's blocking client runs its own code, and is not waiting: 6 of 222 interrupts at random times. The mount's TTL ends it.
+- **Cause:** `_run_shielded` catches an interrupt only at its `yield`. One in the loops of `run_blocking` or `execute` abandons the generator.
 - **Rejected:** Throwing the interrupt into the generator. It can also be raised inside one, which ends that generator.
-- **Fix:** `mount`, `run` and a `with` block's entry and exit record SIGINT, and call the program's handler at the next wait, before the work, or at the operation's end.
-  The program's handler is installed during waits and the work. An interrupt after a finished `mount` has its path as `kept_path`.
-- **Cost:** Two `sigaction` calls for each wait of those operations in the main thread. SIGINT does not interrupt their progress callback.
-- **Not covered:** A signal at the first instruction of `Mount.__enter__` or `__exit__`, which precedes any `try`, or as `mount` returns. An exception from another signal's handler.
-- **Test:** `clients/python/tests/test_interrupts.py`.
-  An independent review (by a model) added the point that the expected failure had used: the end of an operation's generator.
+- **Failed attempt:** 06918c7 replaced the SIGINT handler outside waits and the work, and called the program's handler later. It was reverted, because an independent tester (a model) found two worse bugs:
+  - An interrupt that was deferred past the end of `run` had no `committed_generation`, so a retry could apply the commit twice: 32 of 40 signals sent within 0.3 ms of the last reply.
+  - `signal.signal` removed a native handler, such as that of `faulthandler.register`. The `signal` module can neither see nor restore one.
+
+  By the code, a child that another thread forked during the deferral could also ignore SIGINT.
+- **Same cause:** An interrupt as `run` returns can lack `committed_generation` without the deferral too: 3 of those 40 signals. A request ID makes the retry safe.
+- **Suggested fix:** Run the operation's generator in another thread, where Python runs no signal handler.
+- **Test:** `test_keyboard_interrupt_names_or_removes_the_mount` in `clients/python/tests/test_known_bugs.py`, as an expected failure.

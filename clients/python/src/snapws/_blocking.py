@@ -9,7 +9,7 @@ from ._protocol import Operation, Settings, Wait, Work, execute
 T = TypeVar("T")
 
 
-def perform_step(step: Wait | Work) -> object:
+def _perform_step(step: Wait | Work) -> object:
     if isinstance(step, Wait):
         return step.block()
     if inspect.iscoroutine(result := step.function()):
@@ -18,9 +18,7 @@ def perform_step(step: Wait | Work) -> object:
     return result
 
 
-def run_blocking(
-    settings: Settings, operation: Operation[T], step_handler: Callable[[Wait | Work], object] = perform_step
-) -> T:
+def run_blocking(settings: Settings, operation: Operation[T]) -> T:
     steps = execute(settings, operation)
     resume: Callable[[Any], Wait | Work] = steps.send
     outcome: object = None
@@ -30,6 +28,6 @@ def run_blocking(
         except StopIteration as end:
             return cast(T, end.value)
         try:
-            resume, outcome = steps.send, step_handler(step)
+            resume, outcome = steps.send, _perform_step(step)
         except BaseException as error:
             resume, outcome = steps.throw, error

@@ -54,10 +54,6 @@ class Scope:
         self._is_stopped = threading.Event()
         self._hold = contextlib.ExitStack()
 
-    @property
-    def is_stopped(self) -> bool:
-        return self._is_stopped.is_set()
-
     def start_renewals(self) -> Operation[None]:
         with contextlib.suppress(OSError):  # This process does not see the mount's parent, or cannot read it.
             self._hold.enter_context(_hold_path(self.info.path))

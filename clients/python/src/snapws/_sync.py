@@ -8,10 +8,8 @@ from . import _checkpoints, _files, _maintenance, _purge, _rerun, _watch
 from . import _operations as operations
 from ._base import BaseClient, BaseMount, copy_documentation
 from ._blocking import run_blocking
-from ._interrupts import run_deferring_interrupts
 from ._protocol import Operation, Stream, StrPath
-from ._scope import Scope
-from .results import MountInfo, RunResult
+from .results import MountInfo
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -26,17 +24,7 @@ def _expose(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["Clien
 
 def _expose_mount(operation: Callable[P, Operation[MountInfo]]) -> Callable[Concatenate["Client", P], "Mount"]:
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> "Mount":
-        def create_mount() -> Operation[Mount]:
-            return Mount(client, (yield from operation(*args, **kwargs)), needs_ttl=kwargs.get("ttl") is None)
-
-        return run_deferring_interrupts(client._settings, create_mount(), lambda mount: mount.path)
-
-    return copy_documentation(operation, method)
-
-
-def _expose_run(operation: Callable[P, Operation[RunResult]]) -> Callable[Concatenate["Client", P], RunResult]:
-    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> RunResult:
-        return run_deferring_interrupts(client._settings, operation(*args, **kwargs), lambda result: result.kept_path)
+        return Mount(client, client._execute(operation(*args, **kwargs)), needs_ttl=kwargs.get("ttl") is None)
 
     return copy_documentation(operation, method)
 
@@ -123,7 +111,7 @@ class Client(BaseClient):
     collect = _expose(operations.collect)
     verify = _expose(operations.verify)
     get_cluster_status = _expose(operations.get_cluster_status)
-    run = _expose_run(_rerun.run)
+    run = _expose(_rerun.run)
     reserve = _expose(operations.reserve)
     drain = _expose(_maintenance.drain)
     drain_with_checkpoints = _expose(_checkpoints.drain_with_checkpoints)
@@ -145,25 +133,11 @@ class Mount(BaseMount):
         self._client = client
 
     def __enter__(self) -> Self:
-        try:
-            run_deferring_interrupts(self._client._settings, self._enter_scope())
-        except BaseException as failure:
-            self._ensure_scope_exited(failure)
-            raise
+        self._client._execute(self._enter_scope())
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        try:
-            run_deferring_interrupts(self._client._settings, self._scope.exit(error))
-        except BaseException as failure:
-            self._ensure_scope_exited(failure)
-            raise
-
-    def _ensure_scope_exited(self, error: BaseException) -> None:
-        """Handle an interrupt that was raised before or after an operation of the scope."""
-        scope = getattr(self, "_scope", None) or Scope(self.info)
-        if not scope.is_stopped:
-            run_deferring_interrupts(self._client._settings, scope.exit(error))
+        self._client._execute(self._scope.exit(error))
 
     checkpoint = _bind(_checkpoints.checkpoint)
     renew = _bind(operations.renew)
