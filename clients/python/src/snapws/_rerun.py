@@ -92,8 +92,7 @@ def run(
         yield Shielded(state.end_with_error(error, discards=discard_on_failure), error)
         raise
     finally:
-        for scope in state.scopes.values():
-            scope.stop_renewals()
+        state.stop_renewals()
 
 
 def _restart_timeout(operation: Operation[T]) -> Operation[T]:
@@ -232,6 +231,16 @@ class _Run:
                 yield from _restart_timeout(scope.remove_ttl())
         for path in self._left_paths:
             error.add_note(f"the mount at {str(path)!r} could not be removed")
+
+    def stop_renewals(self) -> None:
+        try:
+            for scope in self.scopes.values():
+                scope.stop_renewals()
+        except BaseException as error:  # A KeyboardInterrupt here replaces the run's result or exception.
+            errors.note_committed(error, self._committed_generation)
+            if self.kept_path:
+                errors.note_kept_mount(error, self.kept_path)
+            raise
 
     def _mount(self, path: Path, reservation: Reservation | None) -> Operation[MountInfo]:
         try:
