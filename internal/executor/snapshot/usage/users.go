@@ -140,7 +140,8 @@ func (r *reference) isFileAt(parent int, relativePath string) bool {
 	return err == nil && own.number == r.getInode().number && (r.link == "" || own.device == r.inode.device)
 }
 
-// isInDetachedBindMount reports whether r is within the directory at path in parent, through a bind mount that is in none of namespaces. r.path starts at that mount's root.
+// isInDetachedBindMount reports whether r is within the directory at path in parent, through a bind mount that is in none of namespaces.
+// r.path starts at that mount's root.
 func (r *reference) isInDetachedBindMount(namespaces []*namespace, parent int, path string) bool {
 	// An inherited descriptor belongs to a mount of the namespace in which it was opened.
 	isMountListed := func(mountID int) bool {
