@@ -217,7 +217,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** The signal arrives while Python's blocking client runs its own code, and is not waiting: 6 of 222 interrupts at random times. The mount's TTL ends it.
 - **Cause:** `_run_shielded` catches an interrupt only at its `yield`. One in the loops of `run_blocking` or `execute` abandons the generator.
-- **Suggested fix:** Throw the interrupt into the generator. No fix was tried.
+- **Suggested fix:** Run the operation's generator in another thread. Deferring SIGINT was tried and reverted: it removed native handlers.
 - **Test:** `test_keyboard_interrupt_names_or_removes_the_mount` in `clients/python/tests/test_known_bugs.py`, as an expected failure.
 
 ### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
@@ -272,6 +272,8 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
 - A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
+- A host file with a hard link in a copy [makes it `busy`](bugs/hard-link-made-a-copy-busy.md) while it is open through a mount that no visible namespace lists.
+- A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
 
 ## Leads
 
