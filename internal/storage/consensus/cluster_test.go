@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/storage/consensus/replica"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -101,7 +103,7 @@ func (c *testCluster) createMember() *testMember {
 	m.member = &pb.Member{Id: id, Name: fmt.Sprint("storage-", id), Zone: fmt.Sprint("zone-", id%3), Address: server.Listener.Addr().(*net.TCPAddr).String()}
 	m.config = Config{
 		NodeID: id, DataDirectory: filepath.Join(directory, "data"), IdentityDirectory: filepath.Join(directory, "identity"),
-		InitialMembership: c.membership, Client: server.Client(), StateMachine: &journalMachine{},
+		InitialMembership: c.membership, Client: server.Client(), StateMachine: &journalMachine{}, isElectionPaused: new(atomic.Bool),
 	}
 	if c.configure != nil {
 		c.configure(&m.config)
@@ -173,6 +175,44 @@ func (c *testCluster) findLeader() (leader *testMember) {
 		return leader != nil
 	})
 	return leader
+}
+
+// pauseElections returns once every running member follows leader, and none can end its term. A paused leader sends no heartbeats.
+func (c *testCluster) pauseElections(leader *testMember) {
+	c.t.Helper()
+	var otherIDs []uint64
+	for _, m := range c.members {
+		if m != leader {
+			otherIDs = append(otherIDs, m.config.NodeID)
+		}
+	}
+	setPaused := func(isPaused bool) {
+		for _, m := range c.members {
+			m.config.isElectionPaused.Store(isPaused)
+		}
+	}
+	isUnsettled := func(m *testMember) bool {
+		if m.exit == nil {
+			return false
+		}
+		node, result := m.node.Load(), make(chan replica.Status, 1)
+		node.post(c.t.Context(), func() { result <- node.dispatchOutput() })
+		status, err := receive(c.t.Context(), node, result)
+		require.NoError(c.t, err)
+		return status.LeaderID != leader.config.NodeID || status.IsChangingLeader
+	}
+	c.waitUntil("every member follows "+leader.member.GetName(), func() bool {
+		if current := c.findLeader(); current != leader {
+			current.node.Load().HandOverLeadership(c.t.Context(), otherIDs...)
+		}
+		if slices.ContainsFunc(c.members, isUnsettled) {
+			return false
+		}
+		setPaused(true)
+		isSettled := !slices.ContainsFunc(c.members, isUnsettled)
+		setPaused(isSettled)
+		return isSettled
+	})
 }
 
 func (c *testCluster) listFollowers() (followers []*testMember) {

@@ -91,15 +91,14 @@ func TestLeaderThatFindsAGapInItsLogStopsAndCatchesUp(t *testing.T) {
 	removeEntry(t, filepath.Join(damaged.config.DataDirectory, "raft"), lastIndex)
 	c.start(damaged)
 	c.checkState(damaged)
-	c.waitUntil("the damaged member leads", func() bool {
-		leader := c.findLeader()
-		if leader != damaged {
-			leader.node.Load().HandOverLeadership(t.Context(), 2, 3, 4, 5)
-		}
-		return leader == damaged
-	})
+	c.pauseElections(damaged)
+	damaged.config.isElectionPaused.Store(false) // Only it can win the election that a restart forces.
 	c.start(lagging)
+	c.waitUntil("the damaged member stops", func() bool { return len(damaged.exit) > 0 })
 	require.ErrorIs(t, <-damaged.exit, store.ErrCorrupt)
+	for _, m := range c.members {
+		m.config.isElectionPaused.Store(false)
+	}
 	c.start(damaged)
 	c.checkState(c.members...)
 	require.DirExists(t, filepath.Join(damaged.config.DataDirectory, "raft.corrupt"))

@@ -122,7 +122,9 @@ func TestCommitNeedsAMajorityOfFsyncsButNotTheLeaders(t *testing.T) {
 	}))
 	c.propose(1)
 	c.checkState(c.members...)
-	leader := c.findLeader().node.Load()
+	member := c.findLeader()
+	c.pauseElections(member)
+	leader := member.node.Load()
 	isBlocked[leader.config.NodeID].Store(true)
 	c.propose(3)
 

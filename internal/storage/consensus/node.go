@@ -96,6 +96,8 @@ type Config struct {
 	fs              vfs.FS
 	tableBytes      int // rows in one table of a snapshot
 	checkedRowCount int // rows in one state check
+
+	isElectionPaused *atomic.Bool
 }
 
 // Status is a member's current view. Membership is shared and must not be modified.
@@ -243,6 +245,7 @@ func loadNode(ctx context.Context, config Config) (_ *Node, err error) {
 	n.core, err = replica.New(replica.Options{
 		ID: config.NodeID, BootID: n.bootID, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Logger: slog.With("node_id", config.NodeID), Disk: n.store, Log: logState, Applied: applied, Known: known, HasPacks: config.HasPacks,
+		IsElectionPaused: config.isElectionPaused,
 		Limits: replica.Limits{
 			MessageBytes: 1 << 20, InflightBytes: 2 << 20, ApplyBytes: 16 << 20, CacheBytes: min(config.CheckpointBytes, 16<<20), UnsyncedBytes: 128 << 20,
 		},

@@ -52,6 +52,9 @@ type election struct {
 }
 
 func (r *Replica) tickElection() {
+	if r.isElectionPaused.Load() {
+		return
+	}
 	if r.isLeader {
 		r.raft.Tick()
 		r.checkQuorum()
@@ -76,7 +79,7 @@ func (r *Replica) tickElection() {
 
 func (r *Replica) canCampaign() bool {
 	r.drainRaft()
-	return r.isPastFence(r.log.last) && isVoter(findMember(r.applied.GetConfiguration(), r.id)) && !r.isRemoved(r.id)
+	return r.isPastFence(r.log.last) && isVoter(findMember(r.applied.GetConfiguration(), r.id)) && !r.isRemoved(r.id) && !r.isElectionPaused.Load()
 }
 
 // scheduleCampaign sets the first campaign for delayTicks from now, plus this member's stagger.

@@ -5,10 +5,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,6 +50,8 @@ type Options struct {
 	Known   *pb.KnownConfiguration
 	// HasPacks says that the member stores data outside its log and state.
 	HasPacks bool
+	// IsElectionPaused is nil except in tests. While it is set, the member neither campaigns nor runs a leader's timers.
+	IsElectionPaused *atomic.Bool
 }
 
 // Message travels between members and may be lost, duplicated, delayed or reordered.
@@ -105,6 +109,8 @@ type Replica struct {
 	limits     Limits
 	hasPacks   bool
 
+	isElectionPaused *atomic.Bool
+
 	raft     *raft.RawNode // nil until recovery permits Raft to start
 	log      *raftLog
 	applied  *pb.AppliedState
@@ -130,7 +136,8 @@ func New(options Options) (*Replica, error) {
 	r := &Replica{
 		id: options.ID, bootID: options.BootID, random: options.Random, logger: options.Logger,
 		limits: options.Limits, applied: options.Applied, known: options.Known, hasPacks: options.HasPacks,
-		peers: map[uint64]*peer{}, addresses: map[uint64]string{},
+		isElectionPaused: cmp.Or(options.IsElectionPaused, new(atomic.Bool)),
+		peers:            map[uint64]*peer{}, addresses: map[uint64]string{},
 	}
 	var err error
 	if r.log, err = openLog(options.Disk, options.Log, options.Applied.GetPosition()); err != nil {
