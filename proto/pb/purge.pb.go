@@ -596,9 +596,11 @@ type PurgeRecord struct {
 	BaseIds     [][]byte `protobuf:"bytes,8,rep,name=base_ids,json=baseIds,proto3" json:"base_ids,omitempty"`
 	FinishClock int64    `protobuf:"varint,9,opt,name=finish_clock,json=finishClock,proto3" json:"finish_clock,omitempty"`
 	// Since version 3. GlobalRecord.fence_index at the last FinishPurge. If it is set, lost generations may have the purged content.
-	FenceIndex    uint64 `protobuf:"varint,10,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceIndex uint64 `protobuf:"varint,10,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	// Since version 3. As in WorkspaceRecord. The purges of those workspaces wait for this one.
+	PurgedSourceIds [][]byte `protobuf:"bytes,11,rep,name=purged_source_ids,json=purgedSourceIds,proto3" json:"purged_source_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PurgeRecord) Reset() {
@@ -699,6 +701,13 @@ func (x *PurgeRecord) GetFenceIndex() uint64 {
 		return x.FenceIndex
 	}
 	return 0
+}
+
+func (x *PurgeRecord) GetPurgedSourceIds() [][]byte {
+	if x != nil {
+		return x.PurgedSourceIds
+	}
+	return nil
 }
 
 type ListPurgesRequest struct {
@@ -927,7 +936,7 @@ const file_purge_proto_rawDesc = "" +
 	"\alayouts\x18\x01 \x03(\v2\x19.snapws.v1.UploadedLayoutR\alayouts\"F\n" +
 	"\x0eUploadedLayout\x12\x17\n" +
 	"\apack_id\x18\x01 \x01(\fR\x06packId\x12\x1b\n" +
-	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\xdf\x02\n" +
+	"\tlayout_id\x18\x02 \x01(\fR\blayoutId\"\x8b\x03\n" +
 	"\vPurgeRecord\x12!\n" +
 	"\fworkspace_id\x18\x01 \x01(\fR\vworkspaceId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
@@ -941,7 +950,8 @@ const file_purge_proto_rawDesc = "" +
 	"\ffinish_clock\x18\t \x01(\x03R\vfinishClock\x12\x1f\n" +
 	"\vfence_index\x18\n" +
 	" \x01(\x04R\n" +
-	"fenceIndex\"j\n" +
+	"fenceIndex\x12*\n" +
+	"\x11purged_source_ids\x18\v \x03(\fR\x0fpurgedSourceIds\"j\n" +
 	"\x11ListPurgesRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12$\n" +

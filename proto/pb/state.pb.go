@@ -626,6 +626,8 @@ type WorkspaceRecord struct {
 	CopiedIndex uint64 `protobuf:"varint,54,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	// Set while a fork is being built from a layer that still stores purged content.
 	CopiesPurgedContent bool `protobuf:"varint,55,opt,name=copies_purged_content,json=copiesPurgedContent,proto3" json:"copies_purged_content,omitempty"`
+	// Since version 3. The workspaces of which it copied a purged generation, directly or through other forks.
+	PurgedSourceIds [][]byte `protobuf:"bytes,63,rep,name=purged_source_ids,json=purgedSourceIds,proto3" json:"purged_source_ids,omitempty"`
 	// Set if the workspace was created at version 2. The key of a long directory's summary then has a hash in place of the path.
 	HashesSummaryKeys bool `protobuf:"varint,56,opt,name=hashes_summary_keys,json=hashesSummaryKeys,proto3" json:"hashes_summary_keys,omitempty"`
 	// Set with WORKSPACE_STATUS_CHECKPOINT.
@@ -854,6 +856,13 @@ func (x *WorkspaceRecord) GetCopiesPurgedContent() bool {
 		return x.CopiesPurgedContent
 	}
 	return false
+}
+
+func (x *WorkspaceRecord) GetPurgedSourceIds() [][]byte {
+	if x != nil {
+		return x.PurgedSourceIds
+	}
+	return nil
 }
 
 func (x *WorkspaceRecord) GetHashesSummaryKeys() bool {
@@ -2339,7 +2348,7 @@ const file_state_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\"8\n" +
 	"\x0eStageReference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x93\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xbf\n" +
 	"\n" +
 	"\x0fWorkspaceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
@@ -2370,7 +2379,8 @@ const file_state_proto_rawDesc = "" +
 	"\rpurged_before\x184 \x01(\x04R\fpurgedBefore\x12=\n" +
 	"\rcopied_layers\x185 \x03(\v2\x18.snapws.v1.BaseReferenceR\fcopiedLayers\x12!\n" +
 	"\fcopied_index\x186 \x01(\x04R\vcopiedIndex\x122\n" +
-	"\x15copies_purged_content\x187 \x01(\bR\x13copiesPurgedContent\x12.\n" +
+	"\x15copies_purged_content\x187 \x01(\bR\x13copiesPurgedContent\x12*\n" +
+	"\x11purged_source_ids\x18? \x03(\fR\x0fpurgedSourceIds\x12.\n" +
 	"\x13hashes_summary_keys\x188 \x01(\bR\x11hashesSummaryKeys\x12;\n" +
 	"\n" +
 	"checkpoint\x18< \x01(\v2\x1b.snapws.v1.CheckpointRecordR\n" +

@@ -93,7 +93,8 @@ func (v *View) ListDeletedWorkspaces(afterID []byte, now time.Time) (_ *pb.ListW
 // expireDeletedWorkspace starts the purge, unless the workspace was undeleted or deleted again.
 func (t *transaction) expireDeletedWorkspace(workspaceID []byte) {
 	if workspace := t.getWorkspace(workspaceID); workspace.GetStatus() == statusDeleted && !isRecoverable(t.global, workspace) {
-		if t.addTombstone(workspace); t.getPurge(workspaceID) != nil { // It may be the last to have what a purge dropped.
+		t.addTombstone(workspace)
+		if t.getPurge(workspaceID) != nil || len(workspace.PurgedSourceIds) > 0 { // It may be the last to have what a purge dropped.
 			workspace.PurgedBefore = allGenerations
 			t.purgeHiddenBases(workspace)
 			t.startErasure(workspace, nil)

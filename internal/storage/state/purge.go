@@ -79,6 +79,9 @@ func (t *transaction) purgeGenerations(r request, purge *pb.PurgeWorkspace) (*pb
 			return nil, apierror.New(apierror.Busy, "workspace %q is being forked", workspace.Name)
 		}
 		if other, err := t.findStoredWorkspace(copied.WorkspaceId); err == nil && !bytes.Equal(other.Id, workspace.Id) {
+			if copied.IsOfPurgedGeneration {
+				t.addPurgedSource(other, workspace.Id)
+			}
 			t.startErasure(other, nil)
 			t.saveWorkspace(other)
 		}
@@ -110,6 +113,14 @@ func (t *transaction) registerCopy(fork *pb.WorkspaceRecord) {
 		layer := t.getWorkspace(reference.WorkspaceId)
 		layer.CopiedIndex = t.global.Index
 		t.saveWorkspace(layer)
+		if reference.Generation < layer.PurgedBefore {
+			t.addPurgedSource(fork, layer.Id)
+		}
+		for _, sourceID := range layer.PurgedSourceIds {
+			if t.getPurge(sourceID) != nil { // Otherwise a repeat plans that purge again, and finds fork.
+				t.addPurgedSource(fork, sourceID)
+			}
+		}
 		if t.getPendingPurgeIndex(layer.Id) != 0 {
 			t.addPurgedCopy(layer.Id, fork)
 		}
@@ -118,6 +129,17 @@ func (t *transaction) registerCopy(fork *pb.WorkspaceRecord) {
 			break
 		}
 	}
+}
+
+// addPurgedSource makes the expiry of fork start an erasure, which the purge of sourceID waits for. The caller saves fork.
+func (t *transaction) addPurgedSource(fork *pb.WorkspaceRecord, sourceID []byte) {
+	if t.isActive(format.StateVersion3) && !containsID(fork.PurgedSourceIds, sourceID) {
+		fork.PurgedSourceIds = append(fork.PurgedSourceIds, sourceID)
+	}
+}
+
+func containsID(workspaceIDs [][]byte, workspaceID []byte) bool {
+	return slices.ContainsFunc(workspaceIDs, func(otherID []byte) bool { return bytes.Equal(otherID, workspaceID) })
 }
 
 // registerSharedPacks is registerCopy for a new workspace that references stored packs, as a commit to a fork does.
@@ -185,6 +207,9 @@ func (s *store) checkUnheld(workspace *pb.WorkspaceRecord, before uint64) error 
 func (t *transaction) startErasure(workspace *pb.WorkspaceRecord, copies []*pb.WorkspaceCopy) {
 	record := cmp.Or(t.getPurge(workspace.Id), &pb.PurgeRecord{WorkspaceId: workspace.Id, RootId: workspace.RootId})
 	record.Name, record.BeforeGeneration, record.StartIndex, record.BaseIds = workspace.Name, workspace.PurgedBefore, t.global.Index, nil
+	if len(workspace.PurgedSourceIds) > 0 { // A tombstone has none.
+		record.PurgedSourceIds = workspace.PurgedSourceIds
+	}
 	if len(copies) > 0 {
 		record.Copies = copies
 	}

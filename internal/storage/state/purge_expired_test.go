@@ -99,10 +99,60 @@ func TestRepeatedPurgeListsALaterCopyOfAHolder(t *testing.T) {
 	expireWorkspace(c, "child")
 	require.Equal(t, []string{"grandchild"}, finishPurge(t, c, "w", 3).Forks)
 
-	finishPurge(t, c, "grandchild", c.Commit("grandchild", statetest.NewDelta("-secret")))
-	c.Fork("grandchild", 0, "unaffected")
+	finishPurge(t, c, "grandchild", 0)
 	require.Empty(t, finishPurge(t, c, "w", 3).Forks)
 	require.False(t, isSecretStored(t, c))
+}
+
+func TestPurgeListsACopyThatHadItsOwnPurge(t *testing.T) {
+	c := statetest.New(t)
+	createDeepFork(c)
+	c.Fork("w", 2, "child")
+	finishPurge(t, c, "child", c.Commit("child", statetest.NewDelta("unrelated=1")))
+	require.Equal(t, []string{"child"}, finishPurge(t, c, "w", 3).Forks)
+	c.Fork("child", 0, "grandchild")
+	require.Equal(t, []string{"child", "grandchild"}, finishPurge(t, c, "w", 3).Forks)
+	require.True(t, isSecretStored(t, c))
+}
+
+// createLateCopy leaves "copy", which was forked after the purge of "w", as the only holder. The executor has erased every purge.
+func createLateCopy(t *testing.T, c *statetest.Cluster) {
+	t.Helper()
+	createDeepFork(c)
+	c.Fork("w", 2, "holder")
+	finishPurge(t, c, "w", 3)
+	c.Fork("holder", 0, "middle")
+	c.Fork("middle", 0, "copy")
+	expireWorkspace(c, "holder")
+	expireWorkspace(c, "middle")
+	require.Equal(t, []string{"copy"}, finishPurge(t, c, "w", 3).Forks)
+	reportErasure(c)
+	require.Empty(t, finishPurge(t, c, "w", 3).Executors)
+}
+
+func reportErasure(c *statetest.Cluster) {
+	c.Accept(statetest.NewCommand(&pb.RenewSession{Erasure: &pb.ErasureProgress{Index: c.GetIndex()}}))
+}
+
+func TestPurgeWaitsForTheErasureOfALateCopy(t *testing.T) {
+	for name, removeCopy := range map[string]func(*testing.T, *statetest.Cluster){
+		"expired": func(_ *testing.T, c *statetest.Cluster) { expireWorkspace(c, "copy") },
+		"purged":  func(t *testing.T, c *statetest.Cluster) { finishPurge(t, c, "copy", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := statetest.New(t)
+			createLateCopy(t, c)
+			previousIndex := c.GetIndex()
+			removeCopy(t, c)
+			holders := finishPurge(t, c, "w", 3)
+			require.Empty(t, holders.Forks)
+			require.Len(t, holders.Executors, 1)
+			require.Greater(t, holders.StorageIndex, previousIndex)
+			reportErasure(c)
+			require.Empty(t, finishPurge(t, c, "w", 3).Executors)
+			require.False(t, isSecretStored(t, c))
+		})
+	}
 }
 
 func TestPurgeOfAnExpiredForkKeepsTheHoldersOfItsBase(t *testing.T) {

@@ -195,6 +195,11 @@ func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, e
 			records = append(records, &pb.PurgeRecord{}) // Its erasure has not started yet.
 		}
 	}
+	for _, value := range v.scan(makeKey(tablePurge), nil) {
+		if record := decodeRecord[pb.PurgeRecord](value); containsID(record.PurgedSourceIds, workspaceID) {
+			records = append(records, record)
+		}
+	}
 	for _, record := range records {
 		holders.StorageIndex = max(holders.StorageIndex, cmp.Or(record.FinishIndex, allGenerations))
 	}
@@ -227,9 +232,9 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 			addName(workspace)
 		}
 	}
-	for forkID, before := range v.listHoldingCopies(record) {
+	for forkID := range v.listHoldingCopies(record) {
 		if fork := v.getWorkspace([]byte(forkID)); fork != nil {
-			if heldBefore[forkID] = before; fork.PurgedBefore <= 1 {
+			if heldBefore[forkID] = allGenerations; fork.PurgedBefore != allGenerations {
 				addName(fork)
 			}
 		}
@@ -243,7 +248,7 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 			fork := decodeRecord[pb.WorkspaceRecord](value)
 			for index, base := range fork.Bases {
 				// What another fork of a hidden base still shows is not purged content.
-				isHidden := slices.ContainsFunc(hiddenIDs, func(hiddenID []byte) bool { return bytes.Equal(hiddenID, base.WorkspaceId) })
+				isHidden := containsID(hiddenIDs, base.WorkspaceId)
 				if base.Generation < heldBefore[string(base.WorkspaceId)] || isHidden && fork.Status != statusPurging && v.hidesInheritedContent(fork, fork.Head, index) {
 					addName(fork)
 					break
@@ -255,9 +260,10 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 	return slices.Compact(names)
 }
 
-// listHoldingCopies maps the ID of each copy of a purged generation, which may be erased, to the generation below which it has the content.
+// listHoldingCopies returns the set of the IDs of the copies of a purged generation, which may be erased.
+// Every generation of a copy may have the content, whatever its own purged_before is.
 // record.Copies lacks the forks that have copied a holder since the purge was planned.
-func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]uint64 {
+func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
 	forks, _ := v.readCopyGraph()
 	var pendingIDs [][]byte
 	addForks := func(workspaceID []byte, before uint64) {
@@ -273,18 +279,14 @@ func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]uint64 {
 			pendingIDs = append(pendingIDs, copied.WorkspaceId)
 		}
 	}
-	heldBefore := map[string]uint64{}
+	isHolder := map[string]bool{}
 	for ; len(pendingIDs) > 0; pendingIDs = pendingIDs[1:] {
-		if forkID := pendingIDs[0]; heldBefore[string(forkID)] == 0 {
-			before := v.getWorkspace(forkID).GetPurgedBefore()
-			if before <= 1 {
-				before = allGenerations
-			}
-			heldBefore[string(forkID)] = before
-			addForks(forkID, before)
+		if forkID := pendingIDs[0]; !isHolder[string(forkID)] && !bytes.Equal(forkID, record.WorkspaceId) {
+			isHolder[string(forkID)] = true
+			addForks(forkID, allGenerations)
 		}
 	}
-	return heldBefore
+	return isHolder
 }
 
 // hidesPurgedRows reports whether a fork's purged generations had content that stays in a base which only forks can read.
@@ -339,7 +341,7 @@ func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesRespon
 	}
 	for suffix := range v.scan(makeKey(tablePurgeOrder), encodeNumber(afterIndex+1)) {
 		record := v.getPurge(suffix[8:])
-		record.Copies, record.BaseIds = nil, nil
+		record.Copies, record.BaseIds, record.PurgedSourceIds = nil, nil, nil
 		if record.FinishIndex > global.FenceIndex { // Version 2 does not record it.
 			record.FenceIndex = global.FenceIndex
 		}
