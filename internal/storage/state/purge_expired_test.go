@@ -115,6 +115,16 @@ func TestPurgeListsACopyThatHadItsOwnPurge(t *testing.T) {
 	require.True(t, isSecretStored(t, c))
 }
 
+func TestPurgeListsAForkOfVersion1ThatHadItsOwnPurge(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	createWithSecret(c, "w")
+	c.Fork("w", 2, "child")
+	c.RaiseFormatVersion()
+	finishPurge(t, c, "child", c.Commit("child", statetest.NewDelta("unrelated=1")))
+	require.Equal(t, []string{"child"}, finishPurge(t, c, "w", 3).Forks)
+	require.Equal(t, []string{"child"}, finishPurge(t, c, "w", 0).Forks)
+}
+
 // createLateCopy leaves "copy", which was forked after the purge of "w", as the only holder. The executor has erased every purge.
 func createLateCopy(t *testing.T, c *statetest.Cluster) {
 	t.Helper()
@@ -123,6 +133,7 @@ func createLateCopy(t *testing.T, c *statetest.Cluster) {
 	finishPurge(t, c, "w", 3)
 	c.Fork("holder", 0, "middle")
 	c.Fork("middle", 0, "copy")
+	c.RaiseFormatVersion() // Copy links need version 3.
 	expireWorkspace(c, "holder")
 	expireWorkspace(c, "middle")
 	require.Equal(t, []string{"copy"}, finishPurge(t, c, "w", 3).Forks)

@@ -86,7 +86,6 @@ func TestLateCopyIsNotErasedAfterAPurgeAtVersion2(t *testing.T) {
 	c := statetest.NewAtVersion1(t)
 	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
 	createLateCopy(t, c)
-	c.RaiseFormatVersion()
 	expireWorkspace(c, "copy")
 	expectedfailure.Run(t, "late-copy-is-not-erased", `^the purge omits the executor`, func() error {
 		if len(finishPurge(t, c, "w", 3).Executors) == 0 {

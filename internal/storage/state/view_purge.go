@@ -275,7 +275,7 @@ func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
 	}
 	addForks(record.WorkspaceId, record.BeforeGeneration)
 	for _, copied := range record.Copies {
-		if copied.IsOfPurgedGeneration {
+		if copied.IsOfPurgedGeneration && !v.isPurgedVersion1Source(copied.WorkspaceId, record) {
 			pendingIDs = append(pendingIDs, copied.WorkspaceId)
 		}
 	}
@@ -287,6 +287,16 @@ func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
 		}
 	}
 	return isHolder
+}
+
+// isPurgedVersion1Source reports whether record deletes a holder that the purge of workspaceID, a workspace of version 1, has listed.
+// An equal file does not show which of two such workspaces is the fork, so record.Copies can name the source.
+func (v *View) isPurgedVersion1Source(workspaceID []byte, record *pb.PurgeRecord) bool {
+	isDeletedHolder := func(copied *pb.WorkspaceCopy) bool {
+		return copied.IsOfPurgedGeneration && bytes.Equal(copied.WorkspaceId, record.WorkspaceId)
+	}
+	return record.BeforeGeneration == allGenerations && len(v.getWorkspace(workspaceID).GetRootId()) == 0 &&
+		slices.ContainsFunc(v.getPurge(workspaceID).GetCopies(), isDeletedHolder)
 }
 
 // hidesPurgedRows reports whether a fork's purged generations had content that stays in a base which only forks can read.
