@@ -101,6 +101,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
 - **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
 
+### [`delete --purge` omits a fork whose own purge listed the source](bugs/purged-copy-is-not-listed.md)
+
+- **Trigger:** Release 1e12859 made the fork. Its own purge of an overwritten file lists its source, whose generation 1 was collected. `delete SOURCE --purge` then omits the fork.
+- **Cause:** Equal files do not show which of two workspaces of version 1 is the fork, so the one that was purged first counts as the source (Q5).
+- **Why no fix:** Listing both was tried. The purge of a listed fork then names its live source forever.
+- **Test:** `TestPurgeOmitsAForkOfVersion1WhosePurgeListedItsSource` in `internal/storage/state`, as an expected failure.
+
+### [A copy made after a purge at format version 2 is not erased](bugs/late-copy-is-not-erased.md)
+
+- **Trigger:** A purge at format version 2 lists a fork that copied the workspace. That fork is forked, and the new copy is deleted and expires. `remaining` is empty, and executors' caches can still have the content.
+- **Cause:** Version 2 records no `purged_source_ids`, so the copy's expiry starts no erasure (Q4, Q5).
+- **Suggested fix:** Plan such a purge again at its first repeat after the upgrade. No fix was tried.
+- **Test:** `TestLateCopyIsNotErasedAfterAPurgeAtVersion2` in `internal/storage/state`, as an expected failure.
+
 ### [A purge cannot reach a workspace long after its retention has ended](bugs/expired-workspace-cannot-be-purged.md)
 
 - **Trigger:** `delete WS --purge` is `not_found` from 7 days, or one more retention, after the retention has ended. For a workspace that shared a pack or predates format version 2, it is at once. Executors' caches can still have the content.
@@ -292,6 +306,7 @@ Mounts:
 Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
+- Deleting 2,000 files of about 220 KB beside 60 near-equal excluded ones made a commit take 94 s on two busy cores.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - A `cleanup` whose reply to an unmount is lost exits 0, and lists the removed mount under `kept` with the code `outcome_unknown`.
 - A conflict from preconditions that a commit inherited across a rebase can have an empty `error.conflicts` (X5).
@@ -305,6 +320,7 @@ Storage and operations:
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
 - An executor whose data directory's device number changes, and changes back within seconds, counts as duplicated for 30 s.
+- A copy that is already a hidden base when its source is purged may get no erasure when its last fork expires.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.

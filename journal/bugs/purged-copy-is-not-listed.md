@@ -1,6 +1,6 @@
 # A purge omitted a copy that had had a purge of its own
 
-- **Status:** fixed.
+- **Status:** fixed, except for `delete --purge` of a source that the purge of its fork of version 1 has listed.
 - **Found by:** an independent tester (a model).
 - **Trigger:** A workspace with four bases has a secret, and is forked. The fork commits an unrelated file, and purges its generation 1. A purge of the secret in the source reported an empty `remaining`, and `cat` still read it from the fork.
 - **Cause:** `listHoldingForks` and `listHoldingCopies` assumed that any purge of a copy removes the copied content (Q5).
@@ -9,3 +9,4 @@
   So it omits a workspace of version 1 whose recorded purge has listed the deleted one, also if that purge had their roles reversed.
 - **Cost:** A copy that has deleted and purged the content itself stays listed, because nothing records which chunks the source's purge dropped.
 - **Test:** `TestPurgeListsACopyThatHadItsOwnPurge` and `TestPurgeListsAForkOfVersion1ThatHadItsOwnPurge` in `internal/storage/state`.
+  `TestPurgeOmitsAForkOfVersion1WhosePurgeListedItsSource` there is an expected failure.

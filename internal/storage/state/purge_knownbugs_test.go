@@ -94,3 +94,22 @@ func TestLateCopyIsNotErasedAfterAPurgeAtVersion2(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPurgeOmitsAForkOfVersion1WhosePurgeListedItsSource(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	createWithSecret(c, "w")
+	c.Fork("w", 2, "holder")
+	c.Commit("holder", statetest.NewDelta("new=1"))
+	c.Advance(2 * time.Hour)
+	_, err := gc.New(1, c, c, c).Collect(t.Context(), "")
+	require.NoError(t, err)
+	c.RaiseFormatVersion()
+	require.Equal(t, []string{"w"}, finishPurge(t, c, "holder", c.Commit("holder", statetest.NewDelta("file0=overwritten"))).Forks)
+	expectedfailure.Run(t, "purged-copy-is-not-listed", `^the purge omits the fork`, func() error {
+		if !slices.Contains(finishPurge(t, c, "w", 0).Forks, "holder") {
+			return errors.New("the purge omits the fork that has the content")
+		}
+		return nil
+	})
+}
