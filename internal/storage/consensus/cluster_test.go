@@ -177,7 +177,7 @@ func (c *testCluster) findLeader() (leader *testMember) {
 	return leader
 }
 
-// pauseElections returns once every running member follows leader, and none can end its term. A paused leader sends no heartbeats.
+// pauseElections returns once every running member follows leader, and none can end its term.
 func (c *testCluster) pauseElections(leader *testMember) {
 	c.t.Helper()
 	var otherIDs []uint64

@@ -53,6 +53,9 @@ type election struct {
 
 func (r *Replica) tickElection() {
 	if r.isElectionPaused.Load() {
+		if r.isLeader && r.tick%heartbeatTicks == 0 { // Without heartbeats, a lost append is never sent again.
+			r.submit(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})
+		}
 		return
 	}
 	if r.isLeader {

@@ -50,7 +50,7 @@ type Options struct {
 	Known   *pb.KnownConfiguration
 	// HasPacks says that the member stores data outside its log and state.
 	HasPacks bool
-	// IsElectionPaused is nil except in tests. While it is set, the member neither campaigns nor runs a leader's timers.
+	// IsElectionPaused is nil except in tests. While it is set, the member does not campaign, and no timer ends its leadership.
 	IsElectionPaused *atomic.Bool
 }
 
