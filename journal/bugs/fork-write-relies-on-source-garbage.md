@@ -7,3 +7,4 @@
 - **Rejected:** Searching only the fork would upload the inherited files of intact forks too. Scanning the pinned manifests would cost a full scan for each request.
 - **Cost** (not measured): while a layer has a lost pack, a write also uploads, once, its local copies of intact chunks of later layers.
 - **Test:** `TestForkWithLostPackReliesOnNoCopyInItsBase` in `internal/storage/state`.
+- **Further cost:** Before format version 3, a fork with a lost pack can also refuse a commit of unrelated files as `unavailable`, because its intact inherited chunks count as lost. An independent tester (a model) saw that in 4 of 4 runs.
