@@ -60,7 +60,7 @@ func FuzzRestoreRow(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		expected, _, inspectErr := state.InspectRow(key, value)
-		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) {
+		adopted, err := state.AdoptRow(key, value, 1, func(record *pb.Pack) (*pb.Pack, error) {
 			layout, err := pack.ParseLayout(record)
 			if err == nil {
 				require.LessOrEqual(t, layout.GetPackSize(), pack.MaxSize)

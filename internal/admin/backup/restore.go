@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"path/filepath"
 
@@ -26,8 +27,7 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 	if err != nil {
 		return err
 	}
-	// The state's records compare log indexes, so the new log continues the old one's numbering.
-	logIndex := max(record.GetLogIndex(), 1)
+	logIndex := computeFirstLogIndex(record.GetLogIndex(), membership.GetClusterId())
 	return consensus.BootstrapFromState(dataDirectory, identityDirectory, nodeID, membership, logIndex, func(write func(key, value []byte) error) error {
 		seeder, err := packstore.OpenSeeder(filepath.Join(dataDirectory, packstore.DirectoryName), nodeID, membership)
 		if err != nil {
@@ -66,7 +66,7 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 				return err
 			}
 			stateIndex = max(stateIndex, rowIndex)
-			value, err := state.AdoptRow(row.GetKey(), row.GetValue(), placePack)
+			value, err := state.AdoptRow(row.GetKey(), row.GetValue(), logIndex, placePack)
 			if err != nil {
 				return err
 			}
@@ -78,6 +78,13 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 		})
 		return cmp.Or(transfers.Wait(), loadErr, checkLogIndex(record, stateIndex))
 	})
+}
+
+// computeFirstLogIndex returns an index above backupIndex, because the state's records compare log indexes. It becomes the fence index,
+// by which a running executor detects the restore, so it must differ between restores of one backup. Every founder derives the same one.
+func computeFirstLogIndex(backupIndex uint64, clusterID string) uint64 {
+	hash := chunk.ComputeHash([]byte(clusterID))
+	return backupIndex + 1 + uint64(binary.BigEndian.Uint32(hash[:]))
 }
 
 // newLostPart returns the record that keeps the loss of a salvaged pack's frames visible to later backups. Every founder derives the same IDs.

@@ -33,9 +33,9 @@ func InspectRow(key, value []byte) (record *pb.Pack, logIndex uint64, err error)
 	return nil, 0, nil
 }
 
-// AdoptRow returns the value of another cluster's row in this one. place gives each pack its new
+// AdoptRow returns the value of another cluster's row in this one, whose log starts at logIndex. place gives each pack its new
 // holders. The other cluster's mounts and stages are fenced, and every lease is overdue, so the first Tick releases them.
-func AdoptRow(key, value []byte, place func(*pb.Pack) (*pb.Pack, error)) (_ []byte, err error) {
+func AdoptRow(key, value []byte, logIndex uint64, place func(*pb.Pack) (*pb.Pack, error)) (_ []byte, err error) {
 	defer catchFailure(&err)
 	switch {
 	case bytes.HasPrefix(key, makeKey(tablePack)):
@@ -44,7 +44,7 @@ func AdoptRow(key, value []byte, place func(*pb.Pack) (*pb.Pack, error)) (_ []by
 		return encodeRecord(record), err
 	case bytes.Equal(key, makeKey(tableGlobal)):
 		record := decodeRecord[pb.GlobalRecord](value)
-		record.FenceIndex = record.Index
+		record.Index, record.FenceIndex = logIndex, logIndex
 		return encodeRecord(record), nil
 	case bytes.HasPrefix(key, makeKey(tableSession)):
 		record := decodeRecord[pb.SessionRecord](value)

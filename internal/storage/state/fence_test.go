@@ -19,7 +19,7 @@ func TestRestoredMountIsRefusedBeforeTheFirstTick(t *testing.T) {
 	c.Create("w", "a=1")
 	mount := c.Open("w", 0)
 	require.NoError(t, c.GetView().VisitRows(func(key, value []byte) error {
-		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
+		adopted, err := state.AdoptRow(key, value, c.GetIndex(), func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
 		require.NoError(t, err)
 		return c.DB.Set(key, adopted, pebble.NoSync)
 	}))
@@ -89,7 +89,7 @@ func adoptRows(t *testing.T, c *statetest.Cluster) *pebble.Batch {
 	restoredRows := c.DB.NewBatch()
 	t.Cleanup(func() { require.NoError(t, restoredRows.Close()) })
 	require.NoError(t, c.GetView().VisitRows(func(key, value []byte) error {
-		adopted, err := state.AdoptRow(key, value, func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
+		adopted, err := state.AdoptRow(key, value, c.GetIndex(), func(record *pb.Pack) (*pb.Pack, error) { return record, nil })
 		return errors.Join(err, restoredRows.Set(key, adopted, nil))
 	}))
 	return restoredRows

@@ -1,0 +1,57 @@
+package backup_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/cluster/identity"
+	"github.com/quillfern/snapws/internal/cluster/storageclient"
+	"github.com/quillfern/snapws/internal/cluster/transport"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// It sends the second cluster the requests of an executor that has followed the first.
+func TestSecondRestoreOfABackupEndsWatchesAndListsItsPurges(t *testing.T) {
+	t.Parallel()
+	ctx, location := t.Context(), t.TempDir()
+	source := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	source.Create("ws", "")
+	backupName := createBackup(t, source, location).Name
+	restoreAndPurge := func() *storageclient.Client {
+		cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: location, BackupName: backupName})
+		executor := cluster.Executors[0]
+		head, err := commitFile(ctx, executor.Client, "ws", "file", []byte(cluster.Directory))
+		require.NoError(t, err)
+		testcluster.WaitUntil(t, "the purge has finished", func() bool {
+			result, err := executor.Client.Purge(ctx, "ws", head)
+			return err == nil && len(result.Remaining) == 0
+		})
+		self, err := identity.Load(executor.IdentityDirectory)
+		require.NoError(t, err)
+		httpClient := transport.NewClient(self, identity.Storage)
+		t.Cleanup(httpClient.CloseIdleConnections)
+		storage, err := storageclient.New(self, httpClient)
+		require.NoError(t, err)
+		return storage
+	}
+	listPurges := func(storage *storageclient.Client, request *pb.ListPurgesRequest) *pb.ListPurgesResponse {
+		response, err := storageclient.Read(ctx, storage, func(ctx context.Context, api pbconnect.StorageServiceClient) (*pb.ListPurgesResponse, error) {
+			return api.ListPurges(ctx, request)
+		})
+		require.NoError(t, err)
+		return response
+	}
+	first := listPurges(restoreAndPurge(), &pb.ListPurgesRequest{})
+	require.Len(t, first.Purges, 1)
+	second := restoreAndPurge()
+	_, err := second.PollChanges(ctx, first.Purges[0].WorkspaceId, 2, first.FenceIndex)
+	assert.True(t, apierror.HasCode(err, apierror.BaseExpired), "%v", err)
+	afterIndex := max(first.LastIndex, listPurges(second, &pb.ListPurgesRequest{}).LastIndex)
+	assert.Len(t, listPurges(second, &pb.ListPurgesRequest{AfterIndex: afterIndex, FenceIndex: first.FenceIndex}).Purges, 1)
+}
