@@ -42,13 +42,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
-### [A running executor misses a second restore of the same backup](bugs/second-restore-keeps-the-fence-index.md)
-
-- **Trigger:** Restore one backup twice at the same addresses while an executor keeps running. A `watch` that started between the restores skips the reused generations.
-- **Cause:** Both restores set the fence index to the backup's log index (W6). The executor's record of erased purges relies on that index too.
-- **Suggested fix:** Compare the cluster's ID along with the fence index. No fix was tried.
-- **Test:** `TestWatchContinuesAfterARestoreKeepsTheFenceIndex` in `internal/storage/state`, as an expected failure. It covers the watch.
-
 ### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)
 
 - **Trigger:** A commit with a key or a precondition exits 76 and is not applied. `commit --to-fork`, or one with over 3 KiB of other preconditions, then exits 76 before the executor stores it. The next plain commit saves to the workspace under the first one's conditions. Also, `mounts` shows no `problem` for a request or result that only a client's record names.
