@@ -19,6 +19,10 @@ import (
 const (
 	// commandLength is the number of items in one command. It keeps the command's apply time near a millisecond.
 	commandLength = 256
+	// A command that prunes the rows of aborted stages has at most maxPruneLength keys and maxPruneBytes. It removes
+	// more rows than an entry of a stage writes, so that the pass keeps up with a series of refused commits.
+	maxPruneLength = state.MaxListLength
+	maxPruneBytes  = 1 << 20
 	// maxSliceBytes bounds the uncompressed chunks that a pass holds in memory.
 	maxSliceBytes = 128 << 20
 )
@@ -86,7 +90,7 @@ func (p *pass) run(ctx context.Context, expiry state.Expiry) error {
 		}
 		prunedCounter.Add(float64(len(generations)))
 	}
-	marks, err := p.markAndPrune(ctx, expiry.Finish.IsFull)
+	marks, err := p.markAndPrune(ctx, expiry.Finish.IsFull, expiry.Finish.PaidDebt.GetAbortedStageCount() > 0)
 	if err != nil {
 		return err
 	}
@@ -130,7 +134,7 @@ func (p *pass) submit(ctx context.Context, command *pb.Command) error {
 }
 
 // markAndPrune sets p.inventory and returns the marks of the same snapshot.
-func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) {
+func (p *pass) markAndPrune(ctx context.Context, isFull, hasAbortedStages bool) (*markSet, error) {
 	for {
 		marks, garbage, membership := newMarkSet(isFull), &state.Garbage{}, p.replica.GetMembership()
 		if err := p.replica.ReadState(func(view *state.View) (err error) {
@@ -147,7 +151,7 @@ func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) 
 		}); err != nil {
 			return nil, err
 		}
-		for keys := range slices.Chunk(garbage.Keys, commandLength) {
+		for _, keys := range splitPrunedKeys(garbage.Keys, hasAbortedStages) {
 			operation := &pb.PruneRecords{WorkspaceId: p.workspaceID.Bytes(), Keys: keys, OldestGeneration: garbage.OldestGeneration}
 			if err := p.submit(ctx, &pb.Command{Operation: &pb.Command_PruneRecords{PruneRecords: operation}}); err != nil {
 				return nil, err
@@ -158,6 +162,14 @@ func (p *pass) markAndPrune(ctx context.Context, isFull bool) (*markSet, error) 
 			return marks, nil
 		}
 	}
+}
+
+// splitPrunedKeys returns the keys of each PruneRecords command, in order.
+func splitPrunedKeys(keys [][]byte, hasAbortedStages bool) [][][]byte {
+	if !hasAbortedStages {
+		return slices.Collect(slices.Chunk(keys, commandLength))
+	}
+	return splitBySize(keys, maxPruneBytes, func(key []byte) int { return max(len(key), maxPruneBytes/maxPruneLength) })
 }
 
 // compact copies the live chunks of the sources into new packs, and then removes the sources.
