@@ -58,6 +58,7 @@ type Store struct {
 	stateOptions           *pebble.Options
 	deletedIndex           atomic.Uint64 // entries up to it were deleted by this process
 	onFailure              func(error)
+	deletions              deletionFlusher
 }
 
 // Open opens or creates the databases. If they are corrupt it moves them aside and starts empty,
@@ -165,7 +166,13 @@ func (s *Store) CommitState(batch *pebble.Batch, applied *pb.AppliedState) error
 	if err := writeRecord(batch, appliedKey, applied); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	if err := s.deletions.countDeletions(batch); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return s.deletions.flushIfDue(s.state)
 }
 
 // ReplaceState replaces the state and its position with the keys that load writes. It is not
