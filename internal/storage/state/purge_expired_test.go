@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,6 +100,12 @@ func TestRepeatedPurgeListsALaterCopyOfAHolder(t *testing.T) {
 	expireWorkspace(c, "child")
 	require.Equal(t, []string{"grandchild"}, finishPurge(t, c, "w", 3).Forks)
 
+	finishPurge(t, c, "grandchild", c.Commit("grandchild", statetest.NewDelta("-secret")))
+	c.Fork("grandchild", 0, "descendant")
+	require.False(t, isSecretStored(t, c))
+	require.Equal(t, []string{"descendant", "grandchild"}, finishPurge(t, c, "w", 3).Forks) // A copy is listed while it exists.
+
+	finishPurge(t, c, "descendant", 0)
 	finishPurge(t, c, "grandchild", 0)
 	require.Empty(t, finishPurge(t, c, "w", 3).Forks)
 	require.False(t, isSecretStored(t, c))
@@ -164,6 +171,73 @@ func TestPurgeWaitsForTheErasureOfALateCopy(t *testing.T) {
 			require.False(t, isSecretStored(t, c))
 		})
 	}
+}
+
+func newClusterAtVersion2(t *testing.T) *statetest.Cluster {
+	c := statetest.NewAtVersion1(t)
+	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
+	return c
+}
+
+// requireErasureAfterExpiry checks that the purge of "w" waits for an erasure of the executor's cache that follows the expiry of its last holder.
+func requireErasureAfterExpiry(t *testing.T, c *statetest.Cluster, lastHolder string) {
+	t.Helper()
+	reportErasure(c)
+	previousIndex := c.GetIndex()
+	expireWorkspace(c, lastHolder)
+	holders := finishPurge(t, c, "w", 3)
+	require.Empty(t, holders.Forks)
+	require.Len(t, holders.Executors, 1)
+	response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{})
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(response.Purges, func(record *pb.PurgeRecord) bool {
+		return record.FinishIndex > previousIndex && record.BeforeGeneration > 1
+	}), "no purge after log index %d erases a cache", previousIndex)
+	reportErasure(c)
+	require.Empty(t, finishPurge(t, c, "w", 3).Executors)
+	require.False(t, isSecretStored(t, c))
+}
+
+func TestPurgeOfVersion2WaitsForTheErasureOfALateCopy(t *testing.T) {
+	t.Run("repeated before the expiry", func(t *testing.T) {
+		c := newClusterAtVersion2(t)
+		createLateCopy(t, c)
+		requireErasureAfterExpiry(t, c, "copy")
+	})
+	for _, isUpgraded := range []bool{false, true} {
+		t.Run(fmt.Sprintf("repeated only after the expiry, isUpgraded=%t", isUpgraded), func(t *testing.T) {
+			c := newClusterAtVersion2(t)
+			createDeepFork(c)
+			c.Fork("w", 2, "holder")
+			finishPurge(t, c, "w", 3)
+			plan, _ := applyPurge(t, c, "w", 3)
+			require.Nil(t, plan.Operation)
+			c.Fork("holder", 0, "copy")
+			if isUpgraded {
+				c.RaiseFormatVersion()
+			}
+			finishPurge(t, c, "holder", 0)
+			requireErasureAfterExpiry(t, c, "copy")
+		})
+	}
+}
+
+func TestPurgeWaitsForTheErasureOfACopyThatWasAlreadyHidden(t *testing.T) {
+	c := statetest.NewAtVersion1(t) // A fork of a generation of version 1 copies its source, and has no bases.
+	createWithSecret(c, "w")
+	c.RaiseFormatVersion()
+	c.Fork("w", 2, "copy")
+	for _, name := range []string{"first", "second"} {
+		c.Fork("copy", 0, name)
+	}
+	expireWorkspace(c, "copy")
+	require.Equal(t, []string{"first", "second"}, finishPurge(t, c, "w", 3).Forks)
+	c.Fork("first", 0, "late")
+	for _, name := range []string{"first", "second"} {
+		expireWorkspace(c, name)
+	}
+	require.Equal(t, []string{"late"}, finishPurge(t, c, "w", 3).Forks)
+	requireErasureAfterExpiry(t, c, "late")
 }
 
 func TestPurgeOfAnExpiredForkKeepsTheHoldersOfItsBase(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -45,8 +44,7 @@ func TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded(t *testing.T) {
 }
 
 func TestPurgeBetweenTwoFencesIsNotListedAtVersion2(t *testing.T) {
-	c := statetest.NewAtVersion1(t)
-	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
+	c := newClusterAtVersion2(t)
 	c.Create("w")
 	applyFence(t, c)
 	finishPurge(t, c, "w", 0)
@@ -67,8 +65,7 @@ func TestPurgeBetweenTwoFencesIsNotListedAtVersion2(t *testing.T) {
 }
 
 func TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2(t *testing.T) {
-	c := statetest.NewAtVersion1(t)
-	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
+	c := newClusterAtVersion2(t)
 	createDeepFork(c)
 	c.Fork("w", 2, "child")
 	c.Fork("child", 0, "grandchild")
@@ -83,12 +80,18 @@ func TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2(t *testing.T) {
 }
 
 func TestLateCopyIsNotErasedAfterAPurgeAtVersion2(t *testing.T) {
-	c := statetest.NewAtVersion1(t)
-	c.Accept(statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion2, DigestKey: statetest.DigestKey[:], PolledMemberIds: []uint64{1, 2, 3}}))
-	createLateCopy(t, c)
+	c := newClusterAtVersion2(t)
+	createDeepFork(c)
+	c.Fork("w", 2, "holder")
+	finishPurge(t, c, "w", 0)
+	c.Fork("holder", 0, "copy")
+	c.RaiseFormatVersion()
+	finishPurge(t, c, "holder", 0)
+	require.Equal(t, []string{"copy"}, finishPurge(t, c, "w", 0).Forks)
+	reportErasure(c)
 	expireWorkspace(c, "copy")
 	expectedfailure.Run(t, "late-copy-is-not-erased", `^the purge omits the executor`, func() error {
-		if len(finishPurge(t, c, "w", 3).Executors) == 0 {
+		if len(finishPurge(t, c, "w", 0).Executors) == 0 {
 			return errors.New("the purge omits the executor that may have cached the expired copy")
 		}
 		return nil

@@ -29,7 +29,7 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 	}
 	if deletedID != nil {
 		if expired, _ := v.findExpiredWorkspace(deletedID); expired != nil {
-			return &pb.PurgePlan{WorkspaceId: deletedID, Operation: v.newPurgeOperation(expired, before)}, nil
+			return &pb.PurgePlan{WorkspaceId: deletedID, Operation: v.newPurgeOperation(expired, before, v.listCopies(expired, before))}, nil
 		}
 		if workspace = v.getWorkspace(deletedID); workspace.GetStatus() != statusDeleted {
 			return &pb.PurgePlan{WorkspaceId: deletedID}, nil
@@ -44,7 +44,8 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		return nil, err
 	}
 	plan := &pb.PurgePlan{WorkspaceId: workspace.Id}
-	if before <= workspace.PurgedBefore && v.getPurge(workspace.Id) != nil {
+	if record := v.getPurge(workspace.Id); before <= workspace.PurgedBefore && record != nil {
+		plan.Operation = v.planVersion2Restart(workspace, record)
 		return plan, nil
 	}
 	for generation := range v.scan(makeKey(tableGeneration, workspace.Id), encodeNumber(workspace.PurgedBefore)) {
@@ -53,13 +54,44 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		}
 		plan.GenerationCount++
 	}
-	plan.Operation = v.newPurgeOperation(workspace, before)
+	plan.Operation = v.newPurgeOperation(workspace, before, v.listCopies(workspace, before))
 	return plan, nil
 }
 
-func (v *View) newPurgeOperation(workspace *pb.WorkspaceRecord, before uint64) *pb.PurgeWorkspace {
-	return &pb.PurgeWorkspace{
-		WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, Copies: v.listCopies(workspace, before), PlannedIndex: v.getGlobal().Index,
+// newPurgeOperation takes the copies in the form of listCopies, and may add to them.
+func (v *View) newPurgeOperation(workspace *pb.WorkspaceRecord, before uint64, isOfPurged map[string]bool) *pb.PurgeWorkspace {
+	v.addForksOfHiddenCopies(&pb.PurgeRecord{WorkspaceId: workspace.Id, BeforeGeneration: before}, isOfPurged)
+	operation := &pb.PurgeWorkspace{WorkspaceId: workspace.Id, Name: workspace.Name, BeforeGeneration: before, PlannedIndex: v.getGlobal().Index}
+	for _, workspaceID := range slices.Sorted(maps.Keys(isOfPurged)) {
+		operation.Copies = append(operation.Copies, &pb.WorkspaceCopy{WorkspaceId: []byte(workspaceID), IsOfPurgedGeneration: isOfPurged[workspaceID]})
+	}
+	return operation
+}
+
+// addForksOfHiddenCopies adds one fork of each copy of a purged generation that expired before the purge, and is a hidden base.
+// The expiry of that fork calls purgeHiddenBases, so the release of the copy's last base pin starts its erasure.
+func (v *View) addForksOfHiddenCopies(planned *pb.PurgeRecord, isOfPurged map[string]bool) {
+	needsFork := map[string]bool{}
+	for copyID, isPurged := range isOfPurged {
+		copied := v.getWorkspace([]byte(copyID))
+		if isPurged && copied.GetStatus() == statusHidden && copied.PurgedBefore != allGenerations && !v.isPurgedVersion1Source(copied.Id, planned) {
+			needsFork[copyID] = true
+		}
+	}
+	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
+		if len(needsFork) == 0 || len(isOfPurged) >= MaxListLength { // A longer list would refuse the purge.
+			return
+		}
+		fork := decodeRecord[pb.WorkspaceRecord](value)
+		if fork.Status == statusHidden || fork.Status == statusPurging || bytes.Equal(fork.Id, planned.WorkspaceId) {
+			continue
+		}
+		for _, base := range fork.Bases {
+			if needsFork[string(base.WorkspaceId)] {
+				delete(needsFork, string(base.WorkspaceId))
+				isOfPurged[string(fork.Id)] = true
+			}
+		}
 	}
 }
 
@@ -88,7 +120,8 @@ func (v *View) findLastDeletedID(name string) []byte {
 }
 
 // listCopies returns the forks that copied from source or from such a fork, and the workspaces that share a pack with it.
-func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*pb.WorkspaceCopy) {
+// It maps each ID to WorkspaceCopy.is_of_purged_generation.
+func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) map[string]bool {
 	forks, workspaces := v.readCopyGraph()
 	var unknownOrigins []*pb.WorkspaceRecord
 	for _, other := range workspaces {
@@ -129,10 +162,7 @@ func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) (copies []*
 	maps.DeleteFunc(isOfPurged, func(workspaceID string, _ bool) bool {
 		return workspaceID == string(source.Id) || v.getWorkspace([]byte(workspaceID)) == nil
 	})
-	for _, workspaceID := range slices.Sorted(maps.Keys(isOfPurged)) {
-		copies = append(copies, &pb.WorkspaceCopy{WorkspaceId: []byte(workspaceID), IsOfPurgedGeneration: isOfPurged[workspaceID]})
-	}
-	return copies
+	return isOfPurged
 }
 
 // findVersion1Source returns the generation of source that fork copied under version 1, or nothing.
