@@ -101,9 +101,9 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Listing both was tried. The purge of a listed fork then names its live source forever.
 - **Test:** `TestPurgeOmitsAForkOfVersion1WhosePurgeListedItsSource` in `internal/storage/state`, as an expected failure.
 
-### [A copy made after a purge at format version 2 is not erased](bugs/late-copy-is-not-erased.md)
+### [A copy made after `delete --purge` at format version 2 is not erased](bugs/late-copy-is-not-erased.md)
 
-- **Trigger:** A purge at format version 2 lists a fork that copied the workspace. That fork is forked, and the new copy is deleted and expires. `remaining` is empty, and executors' caches can still have the content.
+- **Trigger:** `delete --purge` at format version 2 lists a fork that copied the workspace, or any purge at that version lists a fork of release 1e12859. That fork is forked, and the new copy is deleted and expires. `remaining` is empty, and executors' caches can still have the content.
 - **Cause:** Version 2 records no `purged_source_ids`, so the copy's expiry starts no erasure (Q4, Q5).
 - **Suggested fix:** Plan such a purge again at its first repeat after the upgrade. No fix was tried.
 - **Test:** `TestLateCopyIsNotErasedAfterAPurgeAtVersion2` in `internal/storage/state`, as an expected failure.
@@ -275,6 +275,7 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - Recovery stores a lost manifest [beyond the cache's size](bugs/manifest-exceeds-the-cache-size.md), so that its mount keeps its changes.
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
+- An expired copy that only a checkpoint or a fork under removal keeps when its source is purged [gets no later erasure](bugs/hidden-copy-was-not-erased.md). Neither can be forked.
 - A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
 - Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
 - A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
@@ -313,7 +314,6 @@ Storage and operations:
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
 - An executor whose data directory's device number changes, and changes back within seconds, counts as duplicated for 30 s.
-- A copy that is already a hidden base when its source is purged may get no erasure when its last fork expires.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.
