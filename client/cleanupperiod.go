@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,11 +10,13 @@ import (
 )
 
 const (
-	// cleanupTimeout bounds each call that cleans up after the caller's context has ended.
+	// cleanupTimeout bounds each call that cleans up after the caller's context was canceled.
 	cleanupTimeout = 5 * time.Second
+	// deadlineGracePeriod bounds all clean-up calls together after the caller's deadline. The executor completes a call whose caller has left.
+	deadlineGracePeriod = time.Second
 	// stallTimeout is how long a probe stays unanswered before the executor counts as stalled.
 	stallTimeout = 2 * time.Second
-	// probeInterval separates probes. It is also the time in which a clean-up call is sent to a stalled executor, which executes it later.
+	// probeInterval separates probes. It is also the time in which a clean-up call is sent to a stalled executor, or after deadlineGracePeriod.
 	probeInterval = 200 * time.Millisecond
 )
 
@@ -21,6 +24,24 @@ const (
 type stallDetector struct {
 	// probeStart is that of the unanswered probe, or nil.
 	probeStart atomic.Pointer[time.Time]
+	// gracePeriod is shared by the clean-up calls of one operation.
+	gracePeriod *gracePeriod
+}
+
+// A gracePeriod lasts for deadlineGracePeriod from the first call of hasExpired after a deadline.
+type gracePeriod struct {
+	// deadline is zero if there is none.
+	deadline time.Time
+	getStart func() time.Time
+}
+
+func newGracePeriod(ctx context.Context) *gracePeriod {
+	deadline, _ := ctx.Deadline()
+	return &gracePeriod{deadline: deadline, getStart: sync.OnceValue(time.Now)}
+}
+
+func (p *gracePeriod) hasExpired() bool {
+	return !p.deadline.IsZero() && time.Until(p.deadline) <= 0 && time.Since(p.getStart()) >= deadlineGracePeriod
 }
 
 type stallDetectorKey struct{}
@@ -31,7 +52,7 @@ func (c *Client) withStallDetector(ctx context.Context) (_ context.Context, stop
 	if ctx.Done() == nil || ctx.Value(stallDetectorKey{}) != nil {
 		return ctx, func() {}
 	}
-	detector := &stallDetector{}
+	detector := &stallDetector{gracePeriod: newGracePeriod(ctx)}
 	probeContext, stop := context.WithCancel(context.Background())
 	go func() {
 		var isDue <-chan time.Time
@@ -62,14 +83,19 @@ func (d *stallDetector) isStalled() bool {
 	return start != nil && time.Since(*start) > stallTimeout
 }
 
-// withGracePeriod returns a context that ends cleanupTimeout after ctx does, or after now if that is later. It ends sooner if the executor is stalled.
+// withGracePeriod returns a context that ends cleanupTimeout after ctx does, or after now if that is later.
+// It ends sooner, but not before probeInterval, if the executor is stalled or the grace period after a deadline has expired.
 func withGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) {
 	detector, _ := ctx.Value(stallDetectorKey{}).(*stallDetector)
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() {
 		defer cancel()
+		// The deadline of ctx can be that of one call, and precede the operation's.
+		callPeriod := newGracePeriod(ctx)
+		hasExpired := func() bool { return detector != nil && detector.gracePeriod.hasExpired() || callPeriod.hasExpired() }
+		hasExpired() // It starts the periods.
 		for start := time.Now(); time.Since(start) < cleanupTimeout && extended.Err() == nil; {
-			if time.Sleep(probeInterval); detector.isStalled() {
+			if time.Sleep(probeInterval); detector.isStalled() || hasExpired() {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -92,6 +93,57 @@ func TestCleanupDoesNotWaitForAPausedExecutor(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, overrun, stallTimeout+2*probeInterval)
 
-	_, err = measureCall(false, callMount)
-	require.ErrorIs(t, err, ErrUnavailable, "an executor that answers probes gets the time to remove the mount")
+	_, err = measureCall(false, func(ctx context.Context, c *Client) error {
+		ctx, cancel := context.WithCancel(ctx)
+		time.AfterFunc(time.Second, cancel)
+		return callMount(ctx, c)
+	})
+	require.ErrorIs(t, err, ErrUnavailable, "before the deadline, an executor that answers probes gets the time to remove the mount")
+}
+
+// mountingExecutor is a slowExecutor that answers Mount at once, and no other call of a run's clean-up within 4 s.
+type mountingExecutor struct{ slowExecutor }
+
+func (mountingExecutor) Mount(_ context.Context, request *pb.MountRequest) (*pb.MountInfo, error) {
+	return &pb.MountInfo{Directory: request.GetDirectory(), TtlNs: request.GetTtlNs()}, nil
+}
+
+func (e mountingExecutor) Renew(ctx context.Context, _ *pb.RenewRequest) (*pb.MountInfo, error) {
+	return nil, e.waitForReply(ctx, 4*time.Second)
+}
+
+func TestCleanupCallsShareOneGracePeriod(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	directory := t.TempDir()
+	for _, executor := range []slowExecutor{{isPaused: false}, {isPaused: true}} {
+		// lateCallCount is the number of calls that start after the grace period.
+		checkOverrun := func(service pbconnect.ExecutorServiceClient, lateCallCount int, call func(context.Context, *Client)) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				start := time.Now()
+				call(ctx, &Client{service: service})
+				assert.LessOrEqual(t, time.Since(start)-timeout, time.Second+time.Duration(lateCallCount)*probeInterval, "%#v", service)
+				time.Sleep(time.Minute) // The probes end.
+			})
+		}
+		checkOverrun(executor, 0, func(ctx context.Context, c *Client) {
+			_, err := c.Commit(ctx, directory, CommitOptions{})
+			assert.NoError(t, err)
+		})
+		checkOverrun(executor, 0, func(ctx context.Context, c *Client) {
+			_, err := c.Mount(ctx, "ws", directory, MountOptions{})
+			assert.ErrorContains(t, err, directory)
+		})
+		callRun := func(ctx context.Context, c *Client) {
+			result, err := c.Run(ctx, "ws", RunOptions{ScratchDirectory: directory, DiscardOnFailure: true}, func(ctx context.Context, _ Mount) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			assert.NotEmpty(t, result.KeptPath)
+			assert.ErrorContains(t, err, result.KeptPath)
+		}
+		checkOverrun(executor, 2, callRun)
+		checkOverrun(mountingExecutor{executor}, 2, callRun)
+	}
 }

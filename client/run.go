@@ -123,7 +123,7 @@ func (c *Client) Run(ctx context.Context, workspace string, options RunOptions, 
 	options.ScratchDirectory, options.Mount.RequestID, options.Mount.Socket = scratchDirectory, "", ""
 	ctx, stopDetector := c.withStallDetector(ctx)
 	defer stopDetector()
-	r := &run{client: c, workspace: workspace, options: options, result: result, expiringMountIDs: map[string]string{}}
+	r := &run{client: c, workspace: workspace, options: options, result: result, mounts: map[string]Mount{}}
 	if err := r.lookUpResult(ctx); err != nil || r.result.Replayed {
 		return r.result, err
 	}
@@ -161,8 +161,8 @@ type run struct {
 	result    RunResult
 	// stopRenewals has an element for each mount.
 	stopRenewals []func()
-	// expiringMountIDs has the mounts with a TTL, by path.
-	expiringMountIDs map[string]string
+	// mounts has the mount of each execution, by path.
+	mounts map[string]Mount
 	// leftPaths are the mounts beside KeptPath that could not be removed. The run's error names them, and they keep their TTL.
 	leftPaths []string
 }
@@ -369,7 +369,11 @@ func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) 
 	defer endGracePeriod()
 	ctx, cancel := r.applyTimeout(ctx)
 	defer cancel()
-	if err := r.client.Unmount(ctx, path, options); err != nil {
+	request := &pb.UnmountRequest{Directory: []byte(path), Discard: options.Discard}
+	if options.Discard {
+		request.MountId = r.mounts[path].ID // The executor then completes the call after the grace period too.
+	}
+	if _, err := mutate(ctx, r.client, r.client.service.Unmount, request); err != nil {
 		return err
 	}
 	_ = os.Remove(path) // The executor may have removed the empty directory already.

@@ -17,9 +17,7 @@ func (o *MountOptions) applyRunDefaults() {
 // startRenewal renews mount until the run ends.
 func (r *run) startRenewal(mount Mount) {
 	r.stopRenewals = append(r.stopRenewals, r.client.KeepRenewed(mount))
-	if mount.TTLSeconds > 0 {
-		r.expiringMountIDs[mount.Path] = mount.ID
-	}
+	r.mounts[mount.Path] = mount
 }
 
 // recoverCanceledCommit returns the result of a commit whose context ended, if the mount has no change left to save. Otherwise it returns err.
@@ -52,11 +50,11 @@ func (r *run) end(ctx context.Context, err error) error {
 	if r.result.KeptPath == "" {
 		return err
 	}
-	if mountID, hasTTL := r.expiringMountIDs[r.result.KeptPath]; hasTTL {
+	if mount := r.mounts[r.result.KeptPath]; mount.TTLSeconds > 0 {
 		renewContext, cancel := withCleanupTimeout(ctx)
 		defer cancel()
 		if _, err := r.client.SetTTL(renewContext, r.result.KeptPath, 0); err != nil {
-			_ = requestrecord.WriteTTLRemoval(r.result.KeptPath, mountID) // After a failure the TTL ends the mount, as if this process had died.
+			_ = requestrecord.WriteTTLRemoval(r.result.KeptPath, mount.ID) // After a failure the TTL ends the mount, as if this process had died.
 		}
 	}
 	if err != nil && ctx.Err() != nil {

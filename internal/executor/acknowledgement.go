@@ -101,6 +101,11 @@ func (s *service) AcknowledgeCommit(ctx context.Context, request *pb.Acknowledge
 		return nil, errNotAwaited
 	}
 	if !awaited.holdsLock.Swap(false) {
+		if ctx = getCallerContext(ctx); awaited.refusalID == "" { // The caller keeps a result, also if it gets no reply to this call.
+			var cancel context.CancelFunc
+			ctx, cancel = s.detachFromCaller(ctx)
+			defer cancel()
+		}
 		if err := m.acquire(ctx); err != nil {
 			return nil, err
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"connectrpc.com/connect"
+
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/transport"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -64,6 +66,38 @@ func (s *service) isCancelable(ctx context.Context, record *pb.LocalMount, callI
 	}
 	isClaimed, err := s.store.HasClaim(record.GetPublicId())
 	return !isClaimed && err == nil, err
+}
+
+type callerContextKey struct{}
+
+// admitAbandonedCleanup is the innermost interceptor. It hides the caller's disconnection from Connect, which would then not call the handler.
+// A client leaves such calls in the socket of an executor that is paused or slow.
+func admitAbandonedCleanup(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		switch message := request.Any().(type) {
+		case *pb.CancelMountRequest, *pb.AcknowledgeCommitRequest:
+		case *pb.UnmountRequest:
+			if !outlivesCaller(message) {
+				return next(ctx, request)
+			}
+		default:
+			return next(ctx, request)
+		}
+		return next(context.WithValue(context.WithoutCancel(ctx), callerContextKey{}, ctx), request)
+	}
+}
+
+// getCallerContext undoes admitAbandonedCleanup.
+func getCallerContext(ctx context.Context) context.Context {
+	if original, ok := ctx.Value(callerContextKey{}).(context.Context); ok {
+		return original
+	}
+	return ctx
+}
+
+// outlivesCaller reports whether request loses no changes, or only those of the mount that a run has given up.
+func outlivesCaller(request *pb.UnmountRequest) bool {
+	return !request.GetDiscard() || request.GetMountId() != "" && !request.GetUnlessRenewed()
 }
 
 // detachFromCaller returns a context that ends at the call's deadline, when the executor stops, or cancelTimeout after the caller has left.

@@ -284,8 +284,9 @@ func (s *service) Unmount(ctx context.Context, request *pb.UnmountRequest) (*pb.
 	if err := environment.CheckCaller(getCaller(ctx)); err != nil {
 		return nil, err
 	}
+	ctx = getCallerContext(ctx)
 	callerContext := ctx
-	if !request.GetDiscard() { // It can lose nothing, and a canceled run waits for it only briefly.
+	if outlivesCaller(request) { // A canceled run waits for it only briefly.
 		var cancel context.CancelFunc
 		ctx, cancel = s.detachFromCaller(ctx)
 		defer cancel()

@@ -85,7 +85,7 @@ func shareWithGroup(path, groupName string) error {
 func (s *service) newHandler() http.Handler {
 	_, handler := pbconnect.NewExecutorServiceHandler(s,
 		apierror.WithInterceptor(), connect.WithInterceptors(s.calls, streamAuthorizer{authorizeMountSocket}, connect.UnaryInterceptorFunc(s.reportRunCalls)),
-		transport.WithRequestChecks(), connect.WithReadMaxBytes(maxRequestBytes),
+		transport.WithRequestChecks(), connect.WithReadMaxBytes(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(admitAbandonedCleanup)),
 	)
 	return handler
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -61,5 +62,22 @@ func TestStalledImportKeepsAStoppedExecutor(t *testing.T) {
 		case <-time.After(exitTimeout):
 			return errors.New("the process stays after the executor has shut down")
 		}
+	})
+}
+
+func TestCleanupOutlastsTheDeadline(t *testing.T) {
+	const timeout, tolerance = time.Second, 100 * time.Millisecond
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.executor.Pause()
+	defer f.executor.Resume()
+	expectedfailure.Run(t, "commands-outlast-their-bounds", `^the call took`, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		start := time.Now()
+		_, err := f.client.Mount(ctx, "ws", f.NewPath(), client.MountOptions{})
+		if assert.Error(t, err) && time.Since(start) > timeout+tolerance {
+			return fmt.Errorf("the call took %s with a timeout of %s", time.Since(start), timeout)
+		}
+		return nil
 	})
 }

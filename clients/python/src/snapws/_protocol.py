@@ -36,6 +36,8 @@ MAX_WAIT_SECONDS = 3600.0
 """Bounds one wait, since neither poll nor an event loop takes an infinite number."""
 _CLEANUP_SECONDS = 5.0
 """Bounds the clean-up after a cancellation or an interrupt."""
+_DEADLINE_GRACE_SECONDS = 1.0
+"""Bounds an acknowledgement or the cancellation of a mount after the timeout. The executor completes both."""
 _PROBE_SECONDS = 1.0
 _STALL_SECONDS = 2.0
 """How long a probe stays unanswered before the clean-up after a cancellation stops waiting."""
@@ -192,7 +194,7 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
                 outcome = settings
             elif isinstance(step, Shielded):
                 with contextlib.closing(stall_detector):
-                    outcome = yield from _run_shielded(settings, step, stall_detector)
+                    outcome = yield from _run_shielded(settings, step, stall_detector, deadline)
             else:
                 outcome = yield step
         except GeneratorExit:
@@ -234,13 +236,15 @@ class _StallDetector:
 
 
 def _run_shielded(
-    settings: Settings, shielded: Shielded, stall_detector: _StallDetector
+    settings: Settings, shielded: Shielded, stall_detector: _StallDetector, call_deadline: float
 ) -> Generator[Wait, bool, object]:
     cause = shielded.cause
     interruption = None if isinstance(cause, Exception) else cause
     deadline, timeout = math.inf, settings.timeout
     if interruption or shielded.is_bounded:
         deadline, timeout = time.monotonic() + _CLEANUP_SECONDS, _CLEANUP_SECONDS
+    if shielded.is_bounded:
+        deadline = min(deadline, max(call_deadline, time.monotonic()) + _DEADLINE_GRACE_SECONDS)
     timeout = _PROBE_SECONDS if shielded.is_probing else timeout
     steps = execute(Settings(settings.socket_path, timeout), shielded.operation)
     try:
@@ -262,7 +266,7 @@ def _run_shielded(
             if is_ready or remaining_seconds > 0:
                 step = steps.send(is_ready)
             else:
-                reason = "the executor is silent" if is_stalled else f"the clean-up took over {_CLEANUP_SECONDS} s"
+                reason = "the executor is silent" if is_stalled else "the timeout of the clean-up expired"
                 step = steps.throw(errors.UnavailableError(reason))
     except StopIteration as end:
         if interruption is None or interruption is cause:
