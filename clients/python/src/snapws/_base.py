@@ -2,13 +2,14 @@
 
 import copy
 import dataclasses
+import functools
 import inspect
 import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from ._protocol import Operation, Settings, StrPath, find_socket
+from ._protocol import Call, Message, Operation, Settings, StrPath, find_socket
 from ._scope import Scope
 from .results import MountInfo, Progress
 
@@ -49,6 +50,11 @@ class BaseMount:
         self.info = info
         """The mount as it was created. After a rebase, get_status has the current generation."""
 
+    @functools.cached_property
+    def _scope(self) -> Scope:
+        """It is created late, because it cannot be pickled."""
+        return Scope(self.info)
+
     @property
     def path(self) -> Path:
         return self.info.path
@@ -59,6 +65,11 @@ class BaseMount:
 
     def __fspath__(self) -> str:
         return str(self.path)
+
+    def _record_call(self, call: Call, response: Message | None) -> None:
+        is_commit = call.method in ("Commit", "CommitPaths")
+        if is_commit and response and response.get("changed") and "_scope" in vars(self):
+            self._scope.committed_generation = int(response["generation"])
 
     def _enter_scope(self) -> Operation[None]:
         self._scope = Scope(self.info)

@@ -100,6 +100,10 @@ def _get_path(message: Message, key: str = "path") -> str:
     return os.fsdecode(base64.b64decode(message.get(key, "")))
 
 
+def get_directory(message: Message) -> Path:
+    return Path(_get_path(message, "directory"))
+
+
 def _encode_id(kind: str, text: str) -> Message:
     """Return the request's field, or no field for an empty ID, since the previous executor refuses unknown fields."""
     try:
@@ -318,11 +322,15 @@ def _send_mount(call: Call) -> Operation[Message]:
         raise
 
 
+def build_mount_cancellation(call: Call) -> Call:
+    return Call("CancelMount", {"directory": call.message["directory"], "requestId": call.request_id})
+
+
 def _cancel_mount(call: Call, error: BaseException) -> Operation[None]:
     path = _get_path(call.message, "directory")
     yield RestartTimeout(is_unlimited=True)
     try:
-        yield Call("CancelMount", {"directory": call.message["directory"], "requestId": call.request_id})
+        yield build_mount_cancellation(call)
     except SnapwsError:
         note_kept_mount(error, Path(path))
         return

@@ -171,6 +171,8 @@ class Settings:
     socket_path: str
     timeout: float = math.inf
     report_progress: Callable[[Progress], object] | None = None
+    record_call: Callable[[Call, Message | None], None] | None = None
+    """Given each call before it is sent, and again with its result."""
 
 
 def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Work, Any, T]:
@@ -187,7 +189,11 @@ def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Wor
         resume = operation.send
         try:
             if isinstance(step, Call):
+                if settings.record_call:
+                    settings.record_call(step, None)
                 outcome = yield from _Exchange(settings, step, deadline).run()
+                if settings.record_call and isinstance(outcome, dict):
+                    settings.record_call(step, outcome)
             elif isinstance(step, RestartTimeout):
                 deadline = math.inf if step.is_unlimited else time.monotonic() + settings.timeout
             elif isinstance(step, ReadSettings):
@@ -246,7 +252,7 @@ def _run_shielded(
     if shielded.is_bounded:
         deadline = min(deadline, max(call_deadline, time.monotonic()) + _DEADLINE_GRACE_SECONDS)
     timeout = _PROBE_SECONDS if shielded.is_probing else timeout
-    steps = execute(Settings(settings.socket_path, timeout), shielded.operation)
+    steps = execute(replace(settings, timeout=timeout, report_progress=None), shielded.operation)
     try:
         step = next(steps)
         while True:

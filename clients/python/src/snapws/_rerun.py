@@ -230,7 +230,7 @@ class _Run:
             if scope := self.scopes.get(self.kept_path):
                 yield from _restart_timeout(scope.remove_ttl())
         for path in self._left_paths:
-            error.add_note(f"the mount at {str(path)!r} could not be removed")
+            errors.note_left_mount(error, path)
 
     def stop_renewals(self) -> None:
         try:

@@ -51,6 +51,9 @@ class Scope:
 
     def __init__(self, info: MountInfo) -> None:
         self.info = info
+        self.committed_generation = 0
+        """That of the last commit of the with block."""
+        self._is_unmounted = False
         self._is_stopped = threading.Event()
         self._hold = contextlib.ExitStack()
 
@@ -100,14 +103,36 @@ class Scope:
         """End a with block. A failure to unmount does not hide the block's own error."""
         try:
             yield Shielded(self._unmount(self.info.path, pending_error), pending_error)
+        except BaseException as error:
+            errors.note_committed(error, self.committed_generation)
+            if self.committed_generation and isinstance(error, errors.SnapwsError):
+                vars(error)["retryable"] = False  # A repeat of the block would apply its work twice.
+            raise
         finally:
             self.stop_renewals()
+
+    def complete_exit(self, error: BaseException) -> Operation[None]:
+        """Follow an error of enter or exit, which skips their clean-up if a signal handler has raised it."""
+        errors.note_committed(error, self.committed_generation)
+        if not self._is_unmounted and not errors.is_mount_named(error, self.info.path):
+            yield from self.exit(error)
+        self.stop_renewals()
 
     def _unmount(self, path: Path, pending_error: BaseException | None) -> Operation[None]:
         try:
             yield from operations.end_own_mount(path)
         except errors.SnapwsError as error:
-            yield from self.remove_ttl()
-            errors.note_kept_mount(pending_error or error, path)
-            if pending_error is None:
-                raise
+            if not isinstance(error, errors.OutcomeUnknownError) or (yield from self._may_be_mounted()):
+                yield from self.remove_ttl()
+                errors.note_kept_mount(pending_error or error, path)
+                if pending_error is None:
+                    raise
+                return
+        self._is_unmounted = True
+
+    def _may_be_mounted(self) -> Operation[bool]:
+        """Return False if an unmount whose reply was lost is known to be applied."""
+        try:
+            return any(info.path == self.info.path for info in (yield from operations.list_mounts()))
+        except errors.SnapwsError:
+            return True

@@ -8,7 +8,9 @@ from . import _checkpoints, _files, _maintenance, _purge, _rerun, _watch
 from . import _operations as operations
 from ._base import BaseClient, BaseMount, copy_documentation
 from ._blocking import run_blocking
+from ._interrupts import MountTracker
 from ._protocol import Operation, Stream, StrPath
+from .errors import SnapwsError
 from .results import MountInfo
 
 P = ParamSpec("P")
@@ -22,9 +24,19 @@ def _expose(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["Clien
     return copy_documentation(operation, method)
 
 
+def _expose_run(operation: Callable[P, Operation[T]]) -> Callable[Concatenate["Client", P], T]:
+    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return client._execute_tracked(operation(*args, **kwargs), MountTracker(removes_ttl=True))
+
+    return copy_documentation(operation, method)
+
+
 def _expose_mount(operation: Callable[P, Operation[MountInfo]]) -> Callable[Concatenate["Client", P], "Mount"]:
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> "Mount":
-        return Mount(client, client._execute(operation(*args, **kwargs)), needs_ttl=kwargs.get("ttl") is None)
+        def create_mount() -> Operation[Mount]:
+            return Mount(client, (yield from operation(*args, **kwargs)), needs_ttl=kwargs.get("ttl") is None)
+
+        return client._execute_tracked(create_mount(), MountTracker(removes_ttl=False))
 
     return copy_documentation(operation, method)
 
@@ -53,6 +65,17 @@ class Client(BaseClient):
 
     def _execute(self, operation: Operation[T]) -> T:
         return run_blocking(self._settings, operation)
+
+    def _execute_tracked(self, operation: Operation[T], tracker: MountTracker) -> T:
+        client = self._replace_settings(record_call=tracker.record_call)
+        try:
+            return client._execute(operation)
+        except SnapwsError:
+            raise
+        except BaseException as error:
+            operation.close()
+            client._execute(tracker.clean_up(error))
+            raise
 
     def watch(
         self,
@@ -111,7 +134,7 @@ class Client(BaseClient):
     collect = _expose(operations.collect)
     verify = _expose(operations.verify)
     get_cluster_status = _expose(operations.get_cluster_status)
-    run = _expose(_rerun.run)
+    run = _expose_run(_rerun.run)
     reserve = _expose(operations.reserve)
     drain = _expose(_maintenance.drain)
     drain_with_checkpoints = _expose(_checkpoints.drain_with_checkpoints)
@@ -130,14 +153,22 @@ class Mount(BaseMount):
 
     def __init__(self, client: Client, info: MountInfo, *, needs_ttl: bool = True) -> None:
         super().__init__(info, needs_ttl=needs_ttl)
-        self._client = client
+        self._client = client._replace_settings(record_call=self._record_call)
 
     def __enter__(self) -> Self:
-        self._client._execute(self._enter_scope())
+        try:
+            self._client._execute(self._enter_scope())
+        except BaseException as error:
+            self._client._execute(self._scope.complete_exit(error))
+            raise
         return self
 
     def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
-        self._client._execute(self._scope.exit(error))
+        try:
+            self._client._execute(self._scope.exit(error))
+        except BaseException as exit_error:
+            self._client._execute(self._scope.complete_exit(exit_error))
+            raise
 
     checkpoint = _bind(_checkpoints.checkpoint)
     renew = _bind(operations.renew)

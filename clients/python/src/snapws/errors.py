@@ -15,7 +15,7 @@ class SnapwsError(Exception):
     kept_path: Path | None = None
     """The mount that a run or a with block left in place, because it may hold unsaved work."""
     committed_generation: int = 0
-    """The generation of a commit that was applied before this error, and whose result the caller has not received."""
+    """The generation of a commit that was applied before this error: an unreported one, or that of a with block."""
     _needs_acknowledgement: bool = False
     _concerns_earlier_request: bool = False
 
@@ -113,3 +113,12 @@ def note_kept_mount(error: BaseException, path: Path) -> None:
     if vars(error).get("kept_path") != path:
         error.add_note(f"the mount is kept at {str(path)!r}")
         vars(error)["kept_path"] = path
+
+
+def note_left_mount(error: BaseException, path: Path) -> None:
+    """Name a mount beside that of kept_path."""
+    error.add_note(f"the mount at {str(path)!r} could not be removed")
+
+
+def is_mount_named(error: BaseException, path: Path) -> bool:
+    return any(repr(str(path)) in note for note in getattr(error, "__notes__", ()))
