@@ -215,17 +215,17 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
-- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20). Also, the clean-up of `mount` or `run` can outlast `--timeout` by 5 s for each call, if a slow executor answers probes (A6).
+- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20).
 - **Cause:** The kernel keeps a thread until FUSE answers it.
 - **Suggested fix:** Read sources in a child process.
 - **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
 
-### [A `KeyboardInterrupt` leaves a mount that no exception names](bugs/keyboard-interrupt-leaves-a-mount.md)
+### [A command ends after its `--timeout`](bugs/commands-outlast-their-bounds.md)
 
-- **Trigger:** The signal arrives while Python's blocking client runs its own code, and is not waiting: 6 of 222 interrupts at random times. The mount's TTL ends it.
-- **Cause:** `_run_shielded` catches an interrupt only at its `yield`. One in the loops of `run_blocking` or `execute` abandons the generator.
-- **Suggested fix:** Run the operation's generator in another thread. Deferring SIGINT was tried and reverted: it removed native handlers.
-- **Test:** `test_keyboard_interrupt_names_or_removes_the_mount` in `clients/python/tests/test_known_bugs.py`, as an expected failure.
+- **Trigger:** The executor is paused or slow during the clean-up of `commit`, `mount` or `run`, or a run's `CMD` ignores SIGTERM (A6).
+- **Cause:** The clean-up starts at the deadline. Its calls share 1 s, and each later one gets 0.2 s to be sent. SIGKILL follows SIGTERM after 5 s.
+- **Why no fix:** Without that time, a timed-out call would leave its mount. Taking it from the timeout would fail runs that end just within theirs.
+- **Test:** `TestCleanupOutlastsTheDeadline` in `test/knownbugs`, as an expected failure.
 
 ### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
@@ -281,6 +281,7 @@ The fixed bugs' files name what each fix does not cover. These cases are known o
 - A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
 - A host file with a hard link in a copy [makes it `busy`](bugs/hard-link-made-a-copy-busy.md) while it is open through a mount that no visible namespace lists.
+- A `KeyboardInterrupt` in the instructions that return from Python's `mount` or call `__enter__` or `__exit__`, or a second one during the clean-up, [leaves a mount](bugs/keyboard-interrupt-leaves-a-mount.md) that it does not name.
 - A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
 
 ## Leads
@@ -304,7 +305,7 @@ Commits and checkpoints:
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - A `cleanup` whose reply to an unmount is lost exits 0, and lists the removed mount under `kept` with the code `outcome_unknown`.
 - A conflict from preconditions that a commit inherited across a rebase can have an empty `error.conflicts` (X5).
-- The unmount at the end of a Python `with` block can raise after a successful commit. Kept copies whose unmount had timed out once kept their TTL.
+- Kept copies whose unmount had timed out once kept their TTL.
 
 Storage and operations:
 

@@ -13,7 +13,15 @@
     silent that long (`TestCleanupDoesNotWaitForAPausedExecutor`). That adds at most 0.6 s to a timeout of over 2 s. Python probes after its timeout, which adds 2 s.
   - An executor that paused between its reply and the acknowledgement added 5 s to `commit`. The acknowledgement now probes it too, and ends about 2 s after its first probe (the same test).
   - With silent storage, a commit that had data to upload ended after 26 s. An upload now starts no attempt that would end after 20 s (`TestUploadStartsNoAttemptThatWouldOutlastItsRetryTimeout`).
-- **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off. Not measured.
-- **Open:** An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source.
-  The clean-up of an executor that answers probes still gets 5 s for each call.
-  `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs` shows the first, as an expected failure.
+  - `commit --timeout 500ms` still took 2.3 s, and `run --timeout 100ms` 4.2 s. A stall took 2 s to detect, and an executor that answered probes got 5 s for each call.
+    After a deadline, all clean-up calls now share 1 s, and each later one gets 0.2 s to be sent (`TestCleanupCallsShareOneGracePeriod`, `test_timeout_bounds_the_acknowledgement`). That commit now takes 1.5 s.
+  - A resumed executor kept the mounts of runs that had left their unmounts in its socket, because Connect does not call the handler for a caller that has gone, and a discarding unmount ended with its caller.
+    It now completes `CancelMount`, the acknowledgement of a result, and a run's `Unmount` (`TestResumedExecutorCompletesTheCleanupOfRuns`).
+- **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off.
+  A clean-up that needs over 1 s after the deadline gives exit 76 in place of 75, or a `kept_path` that the executor then removes. An executor of an earlier release can keep that mount. Not measured.
+- **Open:**
+  - An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source (`TestStalledImportKeepsAStoppedExecutor`).
+    Only another process can wait in its place. The path walk, which consults the mount table, the scan and every read would have to move there. That was not tried.
+  - The clean-up still follows the deadline (`TestCleanupOutlastsTheDeadline`), as do the 5 s between a run's SIGTERM and SIGKILL. Taking that time from the timeout would fail runs that end just within theirs.
+
+  Both tests are in `test/knownbugs`, as expected failures.
