@@ -119,6 +119,9 @@ type merger struct {
 	// isDeletedTwice has the files of mergeChange that both sides deleted. getMoveSources fills moveSources.
 	isDeletedTwice map[string]bool
 	moveSources    map[contentKey][]manifest.Entry
+	// unmatchedSources and isCompleteMove cache the results of listUnmatchedSources and isOnlyPossibleSource.
+	unmatchedSources map[side][]string
+	isCompleteMove   map[prefixMove]bool
 }
 
 func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readTheirs func(context.Context, manifest.Entry) ([]byte, error)) *merger {
@@ -241,7 +244,7 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 	case wasFile && slices.Equal(ancestor.Chunks, upstream.Chunks):
 		content = sides.ours
 	case !c.before.Exists() && (m.hasContentOfMoveSource(c.after) || m.hasContentOfMoveSource(upstream)):
-		m.unresolved[path] = "both sides may have moved one file here, and its modification time has changed"
+		m.unresolved[path] = "one side moved a file here, and the other side's file may have another source"
 		return nil
 	default:
 		if content, err = m.mergeContent(path, sides, content); err != nil {

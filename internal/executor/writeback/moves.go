@@ -3,6 +3,8 @@ package writeback
 import (
 	"bytes"
 	"fmt"
+	"path"
+	"path/filepath"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -30,7 +32,7 @@ func (c change) isDeletedOnBothSides(upstream manifest.Entry) bool {
 // getMoveSources returns the entries that both sides deleted, by content.
 func (m *merger) getMoveSources() map[contentKey][]manifest.Entry {
 	if m.moveSources == nil {
-		m.moveSources = map[contentKey][]manifest.Entry{}
+		m.moveSources, m.unmatchedSources, m.isCompleteMove = map[contentKey][]manifest.Entry{}, map[side][]string{}, map[prefixMove]bool{}
 		for before, after := range manifest.Diff(m.savedTree, m.capture.Tree) {
 			if (change{before: before, after: after}).isDeletedOnBothSides(m.head.Get(before.Path)) && !m.isRegenerable(before.Path) {
 				key := getContentKey(before)
@@ -45,16 +47,72 @@ func (m *merger) getMoveSources() map[contentKey][]manifest.Entry {
 // sides moved it here, or if one did and the other moved and edited it. Otherwise it is c.before.
 // A rename keeps the inode, and the modification time unless storage advances it. Either tells it from a write of equal bytes.
 func (m *merger) findAncestor(c change, upstream manifest.Entry) manifest.Entry {
-	if c.before.Size == 0 || slices.Equal(c.after.Chunks, upstream.Chunks) {
-		for _, entry := range []manifest.Entry{c.after, upstream} {
-			for _, source := range m.getMoveSources()[getContentKey(entry)] {
-				if source.ModifiedNanos == entry.ModifiedNanos || m.isRenamedFrom(c, source) {
-					return source
-				}
-			}
+	isEqual := slices.Equal(c.after.Chunks, upstream.Chunks)
+	if c.before.Size > 0 && !isEqual {
+		return c.before
+	}
+	for _, source := range m.getMoveSources()[getContentKey(c.after)] {
+		if (source.ModifiedNanos == c.after.ModifiedNanos || m.isRenamedFrom(c, source)) && (isEqual || m.isOnlyPossibleSource(theirs, source, upstream)) {
+			return source
+		}
+	}
+	for _, source := range m.getMoveSources()[getContentKey(upstream)] {
+		if m.isRenamedFrom(c, source) || source.ModifiedNanos == upstream.ModifiedNanos && (isEqual || m.isOnlyPossibleSource(ours, source, c.after)) {
+			return source
 		}
 	}
 	return c.before
+}
+
+// A prefixMove is one side's move of a file or directory.
+type prefixMove struct {
+	side           side
+	source, target string
+}
+
+// isOnlyPossibleSource reports whether target, an edited file of one side, can be the move of no file but source.
+// Every other file that both sides deleted must be elsewhere on that side: unchanged, or moved with a directory of source.
+func (m *merger) isOnlyPossibleSource(editedSide side, source, target manifest.Entry) bool {
+	if m.hasContentOfMoveSource(target) {
+		return false
+	}
+	move := prefixMove{editedSide, "/" + source.Path, "/" + target.Path}
+	for move.source != move.target && path.Base(move.source) == path.Base(move.target) {
+		move.source, move.target = path.Dir(move.source), path.Dir(move.target)
+	}
+	if _, ok := m.isCompleteMove[move]; !ok {
+		m.isCompleteMove[move] = !slices.ContainsFunc(m.listUnmatchedSources(editedSide), func(other string) bool {
+			relativePath, err := filepath.Rel(move.source, "/"+other)
+			movedPath := path.Join(move.target, relativePath)[1:]
+			moved := m.getSideTree(editedSide).Get(movedPath)
+			return err != nil || !filepath.IsLocal(relativePath) || moved.Kind != manifest.File || getContentKey(moved) == getContentKey(m.savedTree.Get(movedPath))
+		})
+	}
+	return m.isCompleteMove[move]
+}
+
+func (m *merger) getSideTree(s side) manifest.Tree {
+	if s == ours {
+		return m.capture.Tree
+	}
+	return m.head
+}
+
+// listUnmatchedSources returns the paths of the non-empty files that both sides deleted, and whose content s has at no new path.
+func (m *merger) listUnmatchedSources(s side) []string {
+	paths, ok := m.unmatchedSources[s]
+	if !ok {
+		targets := m.listMoveTargets(m.getSideTree(s))
+		for key, sources := range m.getMoveSources() {
+			for _, source := range sources {
+				if source.Kind == manifest.File && source.Size > 0 && len(targets[key]) == 0 {
+					paths = append(paths, source.Path)
+				}
+			}
+		}
+		m.unmatchedSources[s] = paths
+	}
+	return paths
 }
 
 // isRenamedFrom reports whether the mount's new file of c has the inode of source.
