@@ -57,11 +57,14 @@ type Client struct {
 	dataDirectory string
 	health        *health.Tracker
 	changePolls   singleflight.Group
+	lossPolls     singleflight.Group
 
 	mutex      sync.Mutex
 	membership *pb.Membership
 	// mayHaveLostChunks is never reset.
 	mayHaveLostChunks bool
+	// lossPollIndex is the index of the membership change for which discoverLoss has polled.
+	lossPollIndex uint64
 	// membershipIndex is a log index at which membership was current, or 0. confirmedIndex is that of the last confirmed one.
 	membershipIndex uint64
 	confirmedIndex  uint64

@@ -30,6 +30,11 @@ type fakeCluster struct {
 	onPropose     func(ctx context.Context) (*pb.Result, error)
 	stops         []context.CancelFunc
 	client        *Client
+
+	membershipChangeIndex atomic.Uint64
+	linearizablePollCount atomic.Int64
+	// lossReporterID sets may_have_lost_chunks in a linearizable status.
+	lossReporterID atomic.Uint64
 }
 
 type fakeNode struct {
@@ -54,7 +59,12 @@ func (n fakeNode) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	}
 	leaderID := n.cluster.leaderID.Load()
 	status := &pb.NodeStatus{State: "ready", SupportedFormatVersion: n.cluster.supportedVersion.Load()}
-	return &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: status}, n.waitIfSilent(ctx)
+	response := &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: status}
+	if request.GetIsLinearizable() {
+		n.cluster.linearizablePollCount.Add(1)
+		response.MayHaveLostChunks = n.cluster.lossReporterID.Load() == n.nodeID
+	}
+	return response, n.waitIfSilent(ctx)
 }
 
 func (n fakeNode) ReadManifest(ctx context.Context, _ *pb.ReadManifestRequest, stream *connect.ServerStream[pb.ManifestPage]) error {
@@ -77,7 +87,7 @@ func (n fakeNode) Propose(ctx context.Context, _ *pb.ProposeRequest) (*pb.Propos
 	}
 	n.cluster.proposalCount.Add(1)
 	if n.cluster.onPropose == nil {
-		return &pb.ProposeResponse{Result: &pb.Result{Index: n.nodeID}}, nil
+		return &pb.ProposeResponse{Result: &pb.Result{Index: n.nodeID}, MembershipChangeIndex: n.cluster.membershipChangeIndex.Load()}, nil
 	}
 	result, err := n.cluster.onPropose(ctx)
 	return &pb.ProposeResponse{Result: result}, err

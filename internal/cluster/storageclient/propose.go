@@ -87,6 +87,9 @@ func (c *Client) Propose(ctx context.Context, request *pb.ProposeRequest) (*pb.P
 		if apierror.HasCode(refusal, apierror.UploadExpired) {
 			_ = c.Refresh(ctx) // A stale membership is one cause. If this fails, the next refusal refreshes again.
 		}
+		if refusal == nil && request.GetCommand().GetOpenMount() != nil {
+			c.discoverLoss(ctx, response.GetMembershipChangeIndex())
+		}
 		return response, refusal
 	}
 }

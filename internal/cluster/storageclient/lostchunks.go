@@ -1,0 +1,52 @@
+package storageclient
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+// discoverLoss updates MayHaveLostChunks before format version 3, because a leader of an earlier release reports no loss.
+// declare-lost changes the membership, so it polls the nodes once for each membershipChangeIndex.
+func (c *Client) discoverLoss(ctx context.Context, membershipChangeIndex uint64) {
+	c.mutex.Lock()
+	isKnown := c.mayHaveLostChunks || c.formatVersion >= format.StateVersion3 || c.lossPollIndex == membershipChangeIndex
+	c.mutex.Unlock()
+	if isKnown {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case <-c.lossPolls.DoChan(strconv.FormatUint(membershipChangeIndex, 10), func() (any, error) {
+		c.pollUpgradedNode(context.WithoutCancel(ctx))
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.lossPollIndex = membershipChangeIndex
+		return struct{}{}, nil
+	}):
+	}
+}
+
+// pollUpgradedNode asks every node for its status, until one that supports format version 3 has answered, or for at most pollTimeout.
+func (c *Client) pollUpgradedNode(ctx context.Context) {
+	c.mutex.Lock()
+	nodes := slices.Clone(c.nodes)
+	c.mutex.Unlock()
+	isUpgraded := make(chan bool, len(nodes))
+	for _, target := range nodes {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+			defer cancel()
+			status, _ := c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{IsLinearizable: true}) // An error leaves status nil.
+			isUpgraded <- status.GetNode().GetSupportedFormatVersion() >= format.StateVersion3
+		}()
+	}
+	for range nodes {
+		if <-isUpgraded {
+			return
+		}
+	}
+}

@@ -1,0 +1,28 @@
+package storageclient
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/proto/pb"
+)
+
+func TestMountDiscoversALossUnderALeaderOfAnEarlierRelease(t *testing.T) {
+	cluster := startFakeCluster(t, nil)
+	cluster.client.membershipIndex = 9 // A stale membership would start a poll of a random node.
+	openMount := func() {
+		_, err := cluster.client.Submit(t.Context(), &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{}}})
+		require.NoError(t, err)
+	}
+	cluster.membershipChangeIndex.Store(9)
+	openMount()
+	openMount()
+	require.False(t, cluster.client.MayHaveLostChunks())
+	require.EqualValues(t, 3, cluster.linearizablePollCount.Load(), "one poll of each node")
+
+	cluster.membershipChangeIndex.Store(8) // declare-lost can shorten the log.
+	cluster.lossReporterID.Store(3)
+	openMount()
+	require.True(t, cluster.client.MayHaveLostChunks())
+}
