@@ -157,7 +157,7 @@ func (s *moveSearch) findSimilarFiles(ctx context.Context, sources []manifest.En
 	targetLines := newLineIndex(samples...)
 	for _, source := range sources {
 		original, err := s.sampleSaved(ctx, source)
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil { // A read from the cache ignores ctx.
 			return nil, err
 		}
 		sourceLines := newLineIndex(original)

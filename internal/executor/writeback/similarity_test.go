@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -28,4 +29,15 @@ func TestSimilaritySearchDoesNotReadFilesForEachPair(t *testing.T) {
 		return testing.AllocsPerRun(1, func() { require.NotContains(t, findDecisions(t, l, capture).saved, "old") })
 	}
 	require.Less(t, countAllocations(targetCount)-countAllocations(1), float64(sourceCount*targetCount))
+}
+
+func TestSimilaritySearchEndsWithItsContext(t *testing.T) {
+	l, mount := editDirectory(t, &pb.PathRules{Exclude: []string{"old/"}}, "seq 9 > index", "mkdir old; seq 10 > old/index; rm index")
+	capture, err := mount.Capture(t.Context(), snapshot.CaptureOptions{})
+	require.NoError(t, err)
+	defer capture.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, _, err = l.findSavableChanges(ctx, capture)
+	require.ErrorIs(t, err, context.Canceled)
 }
