@@ -2,7 +2,6 @@ package textmerge
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -12,7 +11,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"go.yaml.in/yaml/v3"
@@ -168,49 +166,8 @@ func parseYAMLDocuments(content []byte, defects defectCounts) error {
 		} else if err != nil {
 			return err
 		}
-		countDuplicatedYAMLNames(&document, map[string]bool{}, defects)
+		countDuplicatedYAMLNames(&document, map[string]bool{}, yamlDigests{}, defects)
 	}
-}
-
-func countDuplicatedYAMLNames(node *yaml.Node, isAnchor map[string]bool, defects defectCounts) {
-	if isAnchor[node.Anchor] {
-		defects["&"+node.Anchor]++
-	}
-	isAnchor[node.Anchor] = node.Anchor != ""
-	keys := map[string]bool{}
-	for index, child := range node.Content {
-		if node.Kind == yaml.MappingNode && index%2 == 0 {
-			for _, name := range listYAMLKeyNames(child) {
-				if keys[name] {
-					defects[name]++
-				}
-				keys[name] = true
-			}
-		}
-		countDuplicatedYAMLNames(child, isAnchor, defects)
-	}
-}
-
-// yaml11Boolean matches the plain scalars that are strings in YAML 1.2 and booleans for PyYAML.
-var yaml11Boolean = regexp.MustCompile(`^(yes|Yes|YES|no|No|NO|on|On|ON|off|Off|OFF)$`)
-
-// listYAMLKeyNames returns the names by which loaders compare a scalar key: its text, and its value unless that is a string.
-func listYAMLKeyNames(key *yaml.Node) []string {
-	if key = cmp.Or(key.Alias, key); key.Kind != yaml.ScalarNode {
-		return nil
-	}
-	var value any
-	switch tag := key.ShortTag(); {
-	case key.Style == 0 && yaml11Boolean.MatchString(key.Value):
-		value = slices.Contains([]string{"yes", "on"}, strings.ToLower(key.Value))
-	// The parser rounds an integer beyond 64 bits to a float, so different ones would be equal.
-	case tag == "!!str", tag == "!!float" && !strings.ContainsAny(key.Value, ".eE"), key.Decode(&value) != nil:
-		return []string{key.Value}
-	}
-	if timestamp, ok := value.(time.Time); ok {
-		value = timestamp.UTC()
-	}
-	return []string{key.Value, fmt.Sprint("!!value ", value)}
 }
 
 // tomlLargeNumber matches the numbers that may exceed 64 bits, which the parser refuses and Python's accepts.
