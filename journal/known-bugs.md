@@ -28,6 +28,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** `data=journal` let a torn file be committed. `dirsync` with `fsync=strict` kept the write, but older kernels lack the second option. `dirsync` exceeds the tested bound on a mount's disk use, and made deleting files over 100 times slower.
 - **Test:** `TestPowerLossUndoesAnFdatasyncAfterACopyUp` in `test/fault`, as an expected failure.
 
+### [A commit lacks its preconditions, or a kept mount expires, after a call that left no record](bugs/lost-call-leaves-no-record.md)
+
+- **Trigger:** The executor dies before it stores a call, and the caller cannot write the mount's root or uses the Connect API directly. A power loss within seconds can act the same. The next plain `commit` lacks the first one's key and preconditions, a result can be reported twice, and a mount that `run` kept still has its TTL.
+- **Cause:** A client records such a call in an unsynced extended attribute of the mount's root, and has no other channel while the executor is down (C27, CP11).
+- **Why no fix:** Refusing the first commit after each crash would fail ordinary runs, and removing every TTL at a restart would leak their mounts. Neither was tried.
+- **Test:** `TestCallerWithoutWriteAccessLeavesNoRecord` in `test/writeback`, as expected failures. They cover the precondition and the TTL.
+
 ### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
 - **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. `watch --after N` likewise follows the successor. An executor of an earlier release has no such ID.
@@ -72,6 +79,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** Any write counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
 - **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the append.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
+
+### [An excluded file that resembles a deleted one is saved](bugs/derived-excluded-file-is-saved.md)
+
+- **Trigger:** A run deletes a saved file, and a new excluded file has over half of its content, as after `cp .env.example .env; echo secret >> .env; rm .env.example`.
+- **Cause:** The file counts as the deleted one's move, because `sed -i` and `mv` leave the same inodes, bytes and times (X37).
+- **Why no fix:** Omitting it would lose a moved file. Telling the two apart needs a record of each rename, which neither backend has.
+- **Test:** `TestExcludedFileThatResemblesADeletedOneIsSaved` in `test/writeback`, as an expected failure.
 
 ### [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
@@ -136,6 +150,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** Let the executor record which purges it has erased. No fix was tried.
 - **Test:** `TestPurgeBetweenTwoFencesIsNotListedAtVersion2` in `internal/storage/state`, as an expected failure.
 
+### [A compaction stores purged content after its erasure](bugs/compaction-stores-purged-content.md)
+
+- **Trigger:** A compaction reads a workspace's content before a purge, and uploads it after a storage node has erased it. `remaining` does not name that node, which keeps the content until its next sweep.
+- **Cause:** An erasure covers only the shards that exist or are being written at its start (Q4, Q5). Storage refuses the compaction's swap, so the sweep deletes its packs.
+- **Suggested fix:** Let a purge finish only after every node's earlier collection passes have ended. No fix was tried.
+- **Test:** `TestCompactionStoresContentAfterItsErasure` in `internal/storage/packstore`, as an expected failure.
+
+### [`backup verify` passes a backup with an unreadable file](bugs/earlier-restore-hides-a-salvaged-loss.md)
+
+- **Trigger:** Release 9f07e9e restored the cluster from a salvaged backup. Its later backups have no `lost_packs`, also after an upgrade.
+- **Cause:** That release recorded the salvaged frames as an intact pack, and nothing for the rest.
+- **Suggested fix:** Check every manifest's chunks during a backup, as `snapws verify` does. No fix was tried.
+- **Test:** `TestSalvagedLossOfAnEarlierRestorePassesBackupVerify` in `test/backup`, as an expected failure.
+
 ### [`log` lacks a commit that is applied later](bugs/log-misses-a-commit-in-transit.md)
 
 - **Trigger:** Its executor died while the request was still in the network, or returns and is told to commit again.
@@ -185,6 +213,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** None is known without privilege. For the second case, comparing every inode of the copy was not tried.
 - **Test:** `TestUnprivilegedCheckMissesAnotherUsersProcess` in `internal/executor/snapshot/usage`, as an expected failure.
 
+### [A run's `chmod` is undone](bugs/capture-undoes-a-chmod.md)
+
+- **Trigger:** An executor without root briefly adds permissions to read a file or directory that denies it. The run sets exactly that mode meanwhile.
+- **Cause:** The executor restores the old mode if the entry still has the temporary one (M1, M11).
+- **Why no fix:** That `chmod` changes nothing but the ctime, which a write changes too.
+- **Test:** `TestCaptureUndoesAChmodToItsTemporaryMode` in `internal/executor/snapshot`, as an expected failure.
+
 ### [A read-only mapping shows old bytes](bugs/stale-mapping-after-copy-up.md)
 
 - **Trigger:** On the overlay backend, a file is mapped before its first open for writing.
@@ -192,12 +227,40 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** No system call rebinds another process's mapping, so every file would have to be copied first, as the copy backend does.
 - **Test:** `TestReadOnlyMappingMissesWritesAfterCopyUp` in `test/knownbugs`, as an expected failure.
 
+### [A `json` merge drops a reordering of keys](bugs/json-merge-drops-a-contradictory-reordering.md)
+
+- **Trigger:** Both sides reorder one object, and no order has both changes, as when `abc` becomes `bac` and `acb`. Every key and value is kept.
+- **Cause:** The reversed pairs form a cycle with those that both sides kept, and the merge breaks it without a conflict (G8).
+- **Why no fix:** A conflict would refuse most merges of programs that write a hash table in random order.
+- **Test:** `TestMergeJSONDropsAContradictoryReordering` in `internal/executor/textmerge`, as an expected failure.
+
 ### [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
 - **Cause:** Only a stopping executor records that a shared file system was flushed. `clearOldError` runs at most once in 10 s for a device.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
+
+### [Before format version 3, a fork with a lost pack refuses unrelated commits](bugs/damaged-fork-refuses-unrelated-commits.md)
+
+- **Trigger:** The fork has lost one of its own packs, and a mount has a local copy of an intact inherited file, as each mount of the copy backend does. Its commit is `unavailable`.
+- **Cause:** `ListRetainedCopies` counts inherited chunks as lost, since their base may collect them. The commit first repairs them, and a fork's repair needs version 3 (X1).
+- **Suggested fix:** Count a base's copy if the generation that the fork pins references it, which costs a scan of that manifest. No fix was tried.
+- **Test:** `TestForkWithALostPackRefusesAnUnrelatedCommitAtVersion2` in `test/upgrade`, as an expected failure.
+
+### [Excluded entries make a commit `limit_exceeded`](bugs/excluded-entries-count-against-the-limit.md)
+
+- **Trigger:** A commit deletes a file, and the mount has over 2,000,000 entries with its excluded ones.
+- **Cause:** The search for moved files scans the excluded directories under the workspace's limit (L2, X37).
+- **Why no fix:** The limit bounds that scan's memory, and omitting the search could lose a moved file. A scan in parts was not tried.
+- **Test:** `TestExcludedEntriesCountAgainstTheLimit` in `test/writeback`, as an expected failure, on a build whose limit is 1,000.
+
+### [A resumed checkpoint conflicts where its original merges](bugs/checkpoint-omits-large-ancestors.md)
+
+- **Trigger:** Live rebases brought in over 64 MiB of files, and storage collected that generation before the checkpoint. The resumed mount and another commit change one of those files.
+- **Cause:** A checkpoint stores at most 64 MiB of common ancestors, and only the original's cache has the rest (CP4).
+- **Suggested fix:** Pin the generation of a live rebase. No fix was tried.
+- **Test:** `TestResumedMountLacksAncestorsBeyondTheLimit` in `test/writeback`, as an expected failure.
 
 ### [A regenerable output conflicts with a concurrent build](bugs/rebuilt-output-conflicts-as-a-move.md)
 
@@ -234,6 +297,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The refusal keeps the run from losing its snapshot.
 - **Test:** `TestRunAtAMountsPathMakesThatMountBusy` in `test/knownbugs`, as an expected failure.
 
+### [A copy is `busy` because a host file is open](bugs/detached-hard-link-makes-a-copy-busy.md)
+
+- **Trigger:** The file has a hard link in the copy, and an unrelated process has it open through a mount that no visible namespace lists, as after `umount --lazy`.
+- **Cause:** A file of a detached mount is located by its file handle, which can resolve to the link in the copy (M22).
+- **Why no fix:** Ignoring such descriptors would end a copy that is in use through a detached bind mount.
+- **Test:** `TestExternalHardLinkInADetachedMountKeepsCopyBusy` in `internal/executor/snapshot/backends`, as an expected failure.
+
+### [Recovery takes the cache beyond `--cache-size`](bugs/recovered-manifest-exceeds-the-cache-size.md)
+
+- **Trigger:** An executor restarts with a mount whose manifest its cache has lost and has no room for.
+- **Cause:** `Pin` stores the manifest without a reservation (K3).
+- **Why no fix:** Refusing it would leave the mount's changes unsavable. Keeping it only in memory was not tried.
+- **Test:** `TestRecoveredManifestExceedsTheCacheSize` in `test/knownbugs`, as an expected failure.
+
 ### [A mount from before a clean reboot is `base_damaged` after an upgrade](bugs/upgrade-after-a-clean-reboot-refuses-empty-files.md)
 
 - **Trigger:** An earlier release recovered the mount after a reboot, or stopped for it, and it has an uncommitted empty file from before that.
@@ -257,30 +334,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ## Limits of fixes
 
-The fixed bugs' files name what each fix does not cover. These cases are known only from the code, or are beyond the fault model:
+The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
-- A caller that cannot write the mount's root, or uses the Connect API directly, leaves no record of a call without a reply. So its [plain commit](bugs/plain-commit-after-an-unstored-request.md) can lack the first one's conditions,
-  its [kept mount](bugs/kept-mount-expires-after-a-restart.md) can expire, and it can get [a result twice](bugs/received-result-is-reported-again.md). A power loss within seconds can lose that record too.
 - A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
-- An excluded copy of a deleted file, or a file derived from it, [counts as its move](bugs/replaced-and-restored-moves-were-lost.md) and is saved.
-- Excluded entries [count against the limit on entries](bugs/excluded-file-counted-against-the-limit.md) in a commit that deletes a file.
 - A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) if recovery's scan failed, after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
-- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template. YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only as text. `1` and `true`, or `0.0` and `-0.0`, count as different keys.
-- A `json` merge [keeps only some reorderings](bugs/json-merge-dropped-a-key-order.md) of keys if no order has them all.
+- A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
-- A cluster that an earlier release restored from a salvaged backup [has no record of the loss](bugs/restore-forgot-a-salvaged-loss.md), so its backups pass `backup verify`.
 - In a precondition, an existing name with only a class, alternatives or an escape, such as `[id]`, [is literal](bugs/file-named-like-a-wildcard-disabled-a-glob.md), and no glob.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
-- Recovery stores a lost manifest [beyond the cache's size](bugs/manifest-exceeds-the-cache-size.md), so that its mount keeps its changes.
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
 - An expired copy that only a checkpoint or a fork under removal keeps when its source is purged [gets no later erasure](bugs/hidden-copy-was-not-erased.md). Neither can be forked.
-- A compaction in flight can [store purged content](bugs/purge-misses-a-running-reencoding.md) until the next sweep.
-- Without root, a `chmod` to exactly the mode that a capture has added [is undone](bugs/added-permission-was-committed.md).
-- A resumed checkpoint [conflicts](bugs/resumed-mount-cannot-merge.md) where its original merges, beyond 64 MiB of ancestors.
+- A commit that deletes thousands of large files beside dozens of near-equal excluded ones [can take minutes](bugs/similarity-search-outlasted-a-commit.md).
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
-- A host file with a hard link in a copy [makes it `busy`](bugs/hard-link-made-a-copy-busy.md) while it is open through a mount that no visible namespace lists.
 - A `KeyboardInterrupt` in the instructions that return from Python's `mount` or call `__enter__` or `__exit__`, or a second one during the clean-up, [leaves a mount](bugs/keyboard-interrupt-leaves-a-mount.md) that it does not name.
 - A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
 
@@ -301,7 +368,6 @@ Mounts:
 Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
-- Deleting 2,000 files of about 220 KB beside 60 near-equal excluded ones made a commit take 94 s on two busy cores.
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - A `cleanup` whose reply to an unmount is lost exits 0, and lists the removed mount under `kept` with the code `outcome_unknown`.
 - A conflict from preconditions that a commit inherited across a rebase can have an empty `error.conflicts` (X5).

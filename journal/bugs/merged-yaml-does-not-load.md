@@ -17,6 +17,8 @@ That costs a parse of the base if the result has duplicates, and a regular expre
 with the booleans of YAML 1.1, and an alias by its anchor's scalar. So `on` conflicts with a new `yes`, which only PyYAML and other loaders of 1.1 take for one key.
 The same tester turned the TOML check off with `1.5e1_000`, whose exponent is now substituted too.
 
-**Not covered.** YAML keys that are sequences or mappings are not compared, and integers beyond 64 bits or in base 60 only by their text. The check is off for a side that the parser refuses for any other reason, such as a template.
+**Fourth fix.** Keys that are sequences or mappings are compared by a digest of their values, and integers at any size and in base 60. As in Python, `true` equals `1`, and `-0.0` equals `0`.
+
+**Not covered.** An integer of over 1,024 characters is compared only by its text. The check is off for a side that the parser refuses for any other reason, such as a template.
 
 **Tests.** `TestMergeKeepsTheFormat` and `TestMergeComparesYAMLKeysByValue` in `internal/executor/textmerge`, and `TestMergeRefusesANewDuplicateBesideARemovedOne` in `test/writeback`.

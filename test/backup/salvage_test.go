@@ -19,9 +19,13 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// startWithDamagedPack creates the workspace "ws" with the files "0" to "2", and corrupts the only copy of "1".
 func startWithDamagedPack(t *testing.T, fileSize int, storageFlags ...string) (_ *testcluster.Cluster, contents [][]byte) {
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, StorageFlags: storageFlags})
+	return cluster, createDamagedWorkspace(t, cluster, fileSize)
+}
+
+// createDamagedWorkspace creates the workspace "ws" with the files "0" to "2", and corrupts the only copy of "1".
+func createDamagedWorkspace(t *testing.T, cluster *testcluster.Cluster, fileSize int) (contents [][]byte) {
 	source, random := cluster.NewDirectory(), rand.NewChaCha8([32]byte{})
 	contents = make([][]byte, 3)
 	for index := range contents {
@@ -40,7 +44,7 @@ func startWithDamagedPack(t *testing.T, fileSize int, storageFlags ...string) (_
 		}
 		return nil
 	}))
-	return cluster, contents
+	return contents
 }
 
 func TestBackupKeepsTheIntactFramesOfADamagedPack(t *testing.T) {

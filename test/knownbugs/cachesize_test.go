@@ -11,31 +11,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
 func TestLargeManifestKeepsTheCacheWithinItsSize(t *testing.T) {
-	const cacheSize, linkCount, targetSize = 4_000_000, 1500, 1000
+	const cacheSize, linkCount = 4_000_000, 1500
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Overlay, ExecutorFlags: []string{fmt.Sprint("--cache-size=", cacheSize)}})
-	source := f.NewDirectory()
-	targets := hex.EncodeToString([]byte(generateContent(1, linkCount*targetSize/2)))
-	for index := range linkCount {
-		require.NoError(t, os.Symlink(targets[index*targetSize:][:targetSize], filepath.Join(source, fmt.Sprint(index))))
-	}
-	f.Create("links", source)
+	firstTarget := f.createLinkWorkspace(linkCount)
 	f.createWorkspace("content", map[string]string{"file": generateContent(2, cacheSize*5/6)})
 	content := f.mountWorkspace("content")
 	requireWithinLimit := func() {
 		t.Helper()
 		f.executor.Stop() // It writes what it has not yet.
-		var byteCount int64
-		require.NoError(t, filepath.Walk(filepath.Join(f.executor.DataDirectory, "cache"), func(_ string, info fs.FileInfo, err error) error {
-			if err == nil && info.Mode().IsRegular() {
-				byteCount += info.Size()
-			}
-			return err
-		}))
-		require.LessOrEqual(t, byteCount, int64(cacheSize))
+		require.LessOrEqual(t, f.measureCache(), int64(cacheSize))
 		f.executor.Restart()
 	}
 	_, err := f.client.Mount(t.Context(), "links", f.NewPath(), client.MountOptions{})
@@ -48,6 +37,50 @@ func TestLargeManifestKeepsTheCacheWithinItsSize(t *testing.T) {
 	require.NoError(t, f.client.Unmount(t.Context(), content, client.UnmountOptions{}))
 	target, err := os.Readlink(filepath.Join(f.mountWorkspace("links"), "0"))
 	require.NoError(t, err)
-	require.Equal(t, targets[:targetSize], target)
+	require.Equal(t, firstTarget, target)
 	requireWithinLimit()
+}
+
+func TestRecoveredManifestExceedsTheCacheSize(t *testing.T) {
+	const cacheSize = 1_000_000
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
+	f.createLinkWorkspace(3000)
+	mount := f.mountWorkspace("links")
+	f.executor.Stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(f.executor.DataDirectory, "cache")))
+	f.executor.Argv = append(f.executor.Argv, fmt.Sprint("--cache-size=", cacheSize))
+	f.executor.Restart()
+	_, err := f.client.GetStatus(t.Context(), mount)
+	require.NoError(t, err)
+	f.executor.Stop()
+	expectedfailure.Run(t, "recovered-manifest-exceeds-the-cache-size", `^the cache has \d+ bytes`, func() error {
+		if byteCount := f.measureCache(); byteCount > cacheSize {
+			return fmt.Errorf("the cache has %d bytes, and --cache-size is %d", byteCount, cacheSize)
+		}
+		return nil
+	})
+}
+
+// createLinkWorkspace creates the workspace "links", which has a large manifest and no content.
+func (f *fixture) createLinkWorkspace(linkCount int) (firstTarget string) {
+	const targetSize = 1000
+	source := f.NewDirectory()
+	targets := hex.EncodeToString([]byte(generateContent(1, linkCount*targetSize/2)))
+	for index := range linkCount {
+		require.NoError(f.t, os.Symlink(targets[index*targetSize:][:targetSize], filepath.Join(source, fmt.Sprint(index))))
+	}
+	f.Create("links", source)
+	return targets[:targetSize]
+}
+
+// measureCache returns the total size of the files in the executor's cache.
+func (f *fixture) measureCache() int64 {
+	var byteCount int64
+	require.NoError(f.t, filepath.Walk(filepath.Join(f.executor.DataDirectory, "cache"), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			byteCount += info.Size()
+		}
+		return err
+	}))
+	return byteCount
 }
