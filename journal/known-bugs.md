@@ -87,6 +87,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Omitting it would lose a moved file. Telling the two apart needs a record of each rename, which neither backend has.
 - **Test:** `TestExcludedFileThatResemblesADeletedOneIsSaved` in `test/writeback`, as an expected failure.
 
+### [A `chmod` or rename confirms a torn file after a failed scan](bugs/failed-scan-leaves-torn-files-unmarked.md)
+
+- **Trigger:** After a power loss, recovery cannot scan the mount, as with a path of over 4,095 bytes. The run removes that obstacle, and renames a torn file or changes its mode. `commit` saves the file.
+- **Cause:** Only that scan marks torn files. Without a mark, any newer ctime counts as a confirmation (M32).
+- **Suggested fix:** Let the scan continue past the entries that it cannot capture. No fix was tried.
+- **Test:** `TestChmodConfirmsATornFileAfterAFailedScan` in `test/fault`, as an expected failure.
+
 ### [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
 - **Trigger:** A script's undeclared output is committed beside another run's change of its input.
@@ -337,7 +344,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
 - A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
-- A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) if recovery's scan failed, after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
+- A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).

@@ -31,7 +31,7 @@ writes back, and then `b`, which the power loss undoes. Both can leave the same 
 **Not covered.**
 
 - The second run above: the saved file is an earlier version that the run's file really had. A file that was both overwritten in place and extended can also mix old and new blocks.
-- The scan does not read the journal of an interrupted live rebase. If it fails, as for an unreadable file or more entries than a workspace may have, a `chmod` or rename still confirms a file. Both are known only from the code.
+- The scan does not read the journal of an interrupted live rebase, which is known only from the code. If it fails, a `chmod` or rename [still confirms a file](failed-scan-leaves-torn-files-unmarked.md).
 - An append to a torn file, `touch -m`, or `touch -r` with two different times, counts as writing it again. A file that is rewritten at its size and then gets two equal times stays refused until `touch -a`. On a file system without `FS_NOATIME_FL`, a read together with a rename or `chmod` ends a mark.
 - On a shared file system, a writeback error that another program's `syncfs` has seen while the executor was dead. The kernel keeps no record of it.
 
