@@ -37,7 +37,7 @@ func (s *service) GetStatus(ctx context.Context, request *pb.GetStatusRequest) (
 	defer cancel()
 	if err := m.commitState.WithdrawPending(resolveContext); err != nil {
 		slog.Debug("the changes of a pending commit are listed as unsaved", "error", err)
-	} else if err := s.adoptRecords(m); err != nil {
+	} else if err := s.adoptRecords(ctx, m); err != nil {
 		slog.Debug("the next commit adopts the recorded requests", "error", err)
 	}
 	capture, err := s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true})(ctx)

@@ -125,7 +125,7 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 	defer m.release()
 	if s.renewMount(m); request.TtlNs != nil {
 		if m.snapshot != nil && !m.commitState.HasPending() {
-			_ = s.adoptRecords(m) // A recorded removal of the TTL precedes this call. After a failure it only keeps the mount.
+			_ = s.adoptRecords(ctx, m) // A recorded removal of the TTL precedes this call. After a failure it only keeps the mount.
 		}
 		if err := s.replaceTTL(m, request.GetTtlNs()); err != nil {
 			return nil, err

@@ -361,6 +361,7 @@ func (m *mount) checkSaved(ctx context.Context, capture *snapshot.Capture) error
 }
 
 func (s *service) ListMounts(ctx context.Context, _ *pb.ListMountsRequest) (*pb.ListMountsResponse, error) {
+	s.adoptIdleRecords(ctx)
 	response := &pb.ListMountsResponse{}
 	for _, m := range s.mounts.list() {
 		if status := m.status.Load(); status != nil && mayUse(ctx, status.record) {

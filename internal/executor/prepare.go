@@ -88,12 +88,14 @@ func getScanInterval(duration time.Duration, isChanged bool) time.Duration {
 
 // prepareCommit hashes, uploads and watches the mount's finished files, unless a call uses the mount. It returns the least time until the next call.
 func (m *mount) prepareCommit(ctx context.Context, uploadsEarly bool) (interval time.Duration, _ error) {
-	select {
-	case m.lock <- struct{}{}:
-		defer func() { <-m.lock }()
-	default:
+	if !m.idleLock.TryAcquire(1) {
 		return 0, nil
 	}
+	defer m.idleLock.Release(1)
+	if !m.tryAcquire() {
+		return 0, nil
+	}
+	defer func() { <-m.lock }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m.preparation.cancel.Store(&cancel)

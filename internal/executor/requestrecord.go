@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
+	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
@@ -14,19 +17,66 @@ import (
 	"github.com/quillfern/snapws/proto/pb"
 )
 
+// idleAdoptionTimeout bounds how long the search for records delays ListMounts.
+const idleAdoptionTimeout = 5 * time.Second
+
 // recoverRequests is recoverMount for the calls that can save, move or copy the mount's changes. It then adopts what
 // clients have recorded at the mount's root, unless a commit is pending.
 func (s *service) recoverRequests(ctx context.Context, m *mount) error {
 	if err := s.recoverMount(ctx, m); err != nil || m.commitState.HasPending() {
 		return err
 	}
-	if err := s.adoptRecords(m); err != nil {
+	if err := s.adoptRecords(ctx, m); err != nil {
 		return fmt.Errorf("read the commit requests that are recorded at %q: %w", m.directory, err)
 	}
 	return nil
 }
 
-func (s *service) adoptRecords(m *mount) error {
+// adoptIdleRecords adopts the records of those of the caller's mounts that no call is using, so that their statuses have them.
+func (s *service) adoptIdleRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, idleAdoptionTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentMountChanges)
+	for _, m := range s.mounts.list() {
+		if status := m.status.Load(); status != nil && mayUse(ctx, status.record) && ctx.Err() == nil {
+			group.Go(func() error { return s.adoptRecordsIfIdle(ctx, m) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		slog.Debug("the next commit adopts the recorded requests", "error", err)
+	}
+}
+
+func (s *service) adoptRecordsIfIdle(ctx context.Context, m *mount) error {
+	if !m.idleLock.TryAcquire(1) {
+		defer m.preparation.interrupt()()
+		if err := m.idleLock.Acquire(ctx, 1); err != nil {
+			return err
+		}
+	}
+	defer m.idleLock.Release(1)
+	if !m.tryAcquire() {
+		return nil
+	}
+	defer m.release()
+	if m.isRemoved || m.snapshot == nil || m.commitState.HasPending() {
+		return nil
+	}
+	hasAttributes := make(chan bool, 1)
+	go func() { hasAttributes <- requestrecord.HasAttributes(m.directory) }() // A stalled file system on the path blocks it.
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case isRecorded := <-hasAttributes:
+		if !isRecorded {
+			return nil
+		}
+		return s.adoptRecords(ctx, m)
+	}
+}
+
+func (s *service) adoptRecords(ctx context.Context, m *mount) error {
 	if !requestrecord.HasAttributes(m.directory) {
 		return nil
 	}
@@ -59,9 +109,12 @@ func (s *service) adoptRecords(m *mount) error {
 	}
 	names := slices.Sorted(maps.Keys(records))
 	slices.SortStableFunc(names, func(a, b string) int { return getAdoptionRank(records[a]) - getAdoptionRank(records[b]) })
+	isUnchanged := func() bool {
+		return m.isUnchanged(ctx, s.newCaptureFunc(m, snapshot.CaptureOptions{AllowOpenFiles: true, SinglePass: true}))
+	}
 	for _, name := range names {
 		if s.isOwnRecord(m, records[name]) {
-			if err := m.commitState.AdoptRequest(records[name]); err != nil {
+			if err := m.commitState.AdoptRequest(records[name], isUnchanged); err != nil {
 				return err
 			}
 		}
@@ -74,7 +127,7 @@ func (s *service) adoptRecords(m *mount) error {
 	return nil
 }
 
-// getAdoptionRank puts records with conditions first, because an empty record may stand for one of them.
+// getAdoptionRank puts records with conditions first, because the open request keeps the paths of its first record.
 func getAdoptionRank(record *pb.CommitRequest) int {
 	if requestrecord.HasConditions(record) {
 		return 0

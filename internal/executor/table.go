@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/fetch"
@@ -81,6 +82,8 @@ func (i *instance) checkCopiedBytes() error {
 type mount struct {
 	directory string
 	lock      chan struct{}
+	// idleLock is taken before lock by the work that skips a mount which a call is using. So its holder finds lock taken only by a call.
+	idleLock *semaphore.Weighted
 	// status is what other calls may read without the lock. It is nil until the mount is published.
 	status      atomic.Pointer[mountStatus]
 	preparation preparation
@@ -145,6 +148,15 @@ func (m *mount) acquire(ctx context.Context) error {
 			return apierror.New(apierror.OutcomeUnknown, "another command is still resolving the last commit of %q", m.directory)
 		}
 		return apierror.New(apierror.Busy, "another command is still working on %q", m.directory)
+	}
+}
+
+func (m *mount) tryAcquire() bool {
+	select {
+	case m.lock <- struct{}{}:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -216,7 +228,7 @@ func (t *mountTable) findOrAdd(directory string) (m *mount, isNew bool, err erro
 
 // add needs the mutex, unless the executor is not serving yet.
 func (t *mountTable) add(directory string) *mount {
-	m := &mount{directory: directory, lock: make(chan struct{}, 1)}
+	m := &mount{directory: directory, lock: make(chan struct{}, 1), idleLock: semaphore.NewWeighted(1)}
 	t.mounts[directory] = m
 	openMounts.Inc()
 	return m

@@ -6,6 +6,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +33,7 @@ func newClientWithoutExecutor(t *testing.T, cluster *testcluster.Cluster) *clien
 
 func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		droppingClient := newClientWithoutExecutor(t, cluster)
+		lossyClient, droppingClient := newClientWithoutReplies(t, cluster), newClientWithoutExecutor(t, cluster)
 		manyPreconditions := client.CommitOptions{}
 		for index := range 6000 {
 			manyPreconditions.RequireUnchanged = append(manyPreconditions.RequireUnchanged, fmt.Sprintf("input-%d", index))
@@ -94,6 +97,31 @@ func TestPlainCommitAfterAnUnstoredRequest(t *testing.T) {
 				require.NoError(w.t, err)
 				r.commitWithoutReply(droppingClient, client.CommitOptions{ToFork: w.name + "-fork"}).failCommit(plain, client.ErrInvalidArgument)
 				require.Len(w.t, w.readLog(), 1)
+			},
+			"fork after a request with conditions": func(w *workspace, r *run) {
+				r.commitWithoutReply(droppingClient, guardedJob).commitWithoutReply(droppingClient, client.CommitOptions{ToFork: w.name + "-fork"})
+				r.failCommit(plain, client.ErrInvalidArgument)
+				require.Len(w.t, w.readLog(), 1)
+			},
+			"unknown preconditions after a stored request": func(w *workspace, r *run) {
+				r.interruptCommit(lossyClient, guardedJob).commitWithoutReply(droppingClient, manyPreconditions).failCommit(plain, client.ErrInvalidArgument)
+				require.Len(w.t, w.readLog(), 1)
+			},
+			"empty record of the stored request": func(w *workspace, r *run) {
+				options := client.CommitOptions{RequireUnchanged: append([]string{"input"}, manyPreconditions.RequireUnchanged...)}
+				w.change("echo 2 > input")
+				r.interruptCommit(lossyClient, options).failCommit(plain, client.ErrConflict)
+			},
+			"known conditions beside unknown ones": func(w *workspace, r *run) {
+				w.change("echo 2 > input")
+				_, err := r.client.GetStatus(w.t.Context(), r.commitWithoutReply(droppingClient, manyPreconditions).Path)
+				require.NoError(w.t, err)
+				r.commitWithoutReply(droppingClient, guardedJob).failCommit(manyPreconditions, client.ErrConflict)
+			},
+			"unknown preconditions and a rebase": func(w *workspace, r *run) {
+				w.change("echo 1 > input-1")
+				r.commitWithoutReply(droppingClient, manyPreconditions).rebase(client.RebaseOptions{})
+				r.failCommit(manyPreconditions, client.ErrConflict)
 			},
 			"key and preconditions after many messages": func(w *workspace, r *run) {
 				for index := range 40 {
@@ -171,6 +199,47 @@ func TestUnstoredRequestAfterAnUnreportedCommit(t *testing.T) {
 				w.change("echo 2 > input")
 				test(w, r)
 			})
+		}
+	})
+}
+
+func TestMountListShowsRecordedRequests(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo 1 > input")
+		unstored := w.mount(0, "cp input other").commitWithoutReply(newClientWithoutExecutor(t, cluster), guardedJob)
+		revoked := w.mount(0, "cp input output").commitWithoutReply(newClientWithoutReplies(t, cluster), plain)
+		w.change("echo 2 > input")
+		revoked.execute("echo 3 > input").commitWithoutReply(newClientWithoutAcknowledgementReplies(t, cluster), plain)
+		mounts, err := revoked.client.ListMounts(t.Context())
+		require.NoError(t, err)
+		for _, r := range []*run{unstored, revoked} {
+			index := slices.IndexFunc(mounts, func(mount client.Mount) bool { return mount.ID == r.ID })
+			require.NotEqual(t, -1, index)
+			require.Contains(t, mounts[index].Problem, "no caller has received the result")
+		}
+	})
+}
+
+func TestRepeatAfterTwoLostCallsAndARename(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, hasLaterChange := range []bool{false, true} {
+			w, parent, step := newWorkspace(t, cluster, ""), cluster.NewDirectory(), client.CommitOptions{Message: "step"}
+			mount, err := w.getClient(0).Mount(t.Context(), w.name, filepath.Join(parent, "mount"), client.MountOptions{})
+			require.NoError(t, err)
+			r := (&run{Mount: mount, t: t, client: w.getClient(0)}).execute("echo 1 > a").commitWithoutReply(newClientWithoutReplies(t, cluster), step)
+			if hasLaterChange {
+				r.execute("echo 1 > later")
+			}
+			_, err = r.client.GetStatus(t.Context(), r.commitWithoutReply(newClientWithoutExecutor(t, cluster), step).Path)
+			require.NoError(t, err)
+			renamed := cluster.NewPath()
+			require.NoError(t, os.Rename(parent, renamed))
+			t.Cleanup(func() { require.NoError(t, os.Rename(renamed, parent)) })
+			if hasLaterChange {
+				require.EqualValues(t, 2, r.failCommit(step, client.ErrNotFound).CommittedGeneration)
+			} else {
+				require.EqualValues(t, 2, r.commit(step).Generation)
+			}
 		}
 	})
 }

@@ -56,7 +56,9 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 		if !requestrecord.HasConditions(request) {
 			return Answer{nil, addEarlierOutcome(l.newUnknownConditionsError(), earlier), true}
 		}
-	} else if open != nil {
+		open = completeConditions(open, request)
+	}
+	if open != nil {
 		if err := l.checkOpenRequest(ctx, open, request); err != nil {
 			mayBeRepeat := earlier != nil && ownKey == "" && open.GetRequest().GetRequestKey() == ""
 			if mayBeRepeat && apierror.HasCode(err, apierror.Conflict) && isUnchanged() {

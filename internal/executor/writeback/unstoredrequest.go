@@ -12,17 +12,23 @@ import (
 )
 
 // AdoptRequest opens a request whose caller got outcome_unknown, unless the state has it already. No commit may be pending.
-// An empty record stands for a request whose conditions are unknown.
-func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
+// An empty record stands for a request whose conditions are unknown. isUnchanged reports whether the mount is known to have no unsaved change.
+func (l *CommitState) AdoptRequest(record *pb.CommitRequest, isUnchanged func() bool) error {
 	open, outcome, key := l.state.GetOpenRequest(), l.state.GetUnreported(), record.GetRequestKey()
 	if key != "" {
 		if response, err := l.store.GetResponse(l.mountID, key); response != nil || err != nil {
 			return err
 		}
 	}
-	if outcome != nil && isOutcomeOf(outcome, record) && (key != "" || isWholeAnswer(outcome) || l.mayBeLastRequest(record)) {
-		return nil
+	if outcome != nil && isOutcomeOf(outcome, record) {
+		if key != "" || isWholeAnswer(outcome) || l.mayBeLastRequest(record) {
+			return nil
+		}
+		if open == nil && requestrecord.HasOptions(record) && isUnchanged() {
+			return nil // The request has nothing to save, so its execution would only report outcome.
+		}
 	}
+	isLastRequest := record.GetAcknowledgementId() != "" && record.GetAcknowledgementId() == l.state.GetLastAcknowledgementId()
 	record = proto.CloneOf(record)
 	record.Directory, record.AcknowledgementId = nil, ""
 	state := l.newState()
@@ -36,11 +42,23 @@ func (l *CommitState) AdoptRequest(record *pb.CommitRequest) error {
 	default:
 		state.OpenRequest = proto.CloneOf(open)
 		state.OpenRequest.Request = inheritOptions(open.GetRequest(), record)
-		if !requestrecord.HasOptions(record) && !requestrecord.HasConditions(open.GetRequest()) {
+		if !requestrecord.HasOptions(record) && (!isLastRequest || !requestrecord.HasConditions(open.GetRequest())) {
 			state.OpenRequest.HasUnknownConditions = true // The empty record cannot stand for the open request.
 		}
 	}
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
+// completeConditions returns open with the conditions of request in place of its unknown ones. It keeps the known ones.
+func completeConditions(open *pb.OpenRequest, request *pb.CommitRequest) *pb.OpenRequest {
+	completed := proto.CloneOf(open)
+	if completed.HasUnknownConditions = false; requestrecord.HasConditions(open.GetRequest()) {
+		preconditions := &pb.CommitRequest{RequireHead: request.GetRequireHead(), RequireUnchanged: request.GetRequireUnchanged()}
+		completed.Request = inheritOptions(open.GetRequest(), preconditions)
+	} else {
+		completed.Request = request
+	}
+	return completed
 }
 
 // AdoptAcknowledgement forgets the unreported outcome if a client has recorded that it has that one. No commit may be pending.
