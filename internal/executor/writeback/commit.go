@@ -67,6 +67,9 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if c.changes, c.skipped, err = l.findSavableChanges(ctx, capture); err != nil {
 		return nil, err
 	}
+	if err := c.checkRebasedPreconditions(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.resolveReplayedChanges(ctx); err != nil {
 		return nil, err
 	}

@@ -58,18 +58,22 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 		}
 		open = completeConditions(open, request)
 	}
+	isRebased, shownGeneration := l.hasRebasedPreconditions(open), uint64(l.GetShownGeneration())
 	if open != nil {
 		if err := l.checkOpenRequest(ctx, open, request); err != nil {
 			mayBeRepeat := earlier != nil && ownKey == "" && open.GetRequest().GetRequestKey() == ""
 			if mayBeRepeat && apierror.HasCode(err, apierror.Conflict) && isUnchanged() {
 				return l.closeRequest(request, &pb.CommitResponse{}) // The open request has nothing to save, so the earlier result answers it.
 			}
-			return Answer{nil, addEarlierOutcome(err, earlier), true}
+			if failure := apierror.From(err); !isRebased || failure.Code != apierror.Conflict || len(failure.Conflicts) > 0 {
+				return Answer{nil, addEarlierOutcome(err, earlier), true}
+			}
+			shownGeneration = open.GetShownGeneration() // checkRebasedPreconditions has storage list and record the conflict.
 		}
 		merged := inheritOptions(request, open.GetRequest())
 		request, lacksOptions = merged, !hasConditionsOf(request, merged)
 	}
-	if err := l.openRequest(request, request.GetRequestKey() != ownKey); err != nil {
+	if err := l.openRequest(request, shownGeneration, request.GetRequestKey() != ownKey); err != nil {
 		if open != nil || earlier != nil {
 			return Answer{Err: l.newUnknownError(err)}
 		}
@@ -78,6 +82,8 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 	response, err := execute(request)
 	if err == nil {
 		return l.closeRequest(request, response)
+	} else if isRebased {
+		err = l.explainRebasedPreconditions(open, err)
 	}
 	if code := apierror.From(err).Code; code.IsRetryable() && (lacksOptions || earlier != nil && request.GetRequestKey() == "") {
 		// A retry needs the open request to stay. Or this may be a repeat of the earlier commit, of which a retryable error would be untrue.
@@ -175,12 +181,8 @@ func (l *CommitState) checkOpenRequest(ctx context.Context, open *pb.OpenRequest
 	if isAnotherRequest(request, first) {
 		return l.refuseAnotherRequest(ctx, first)
 	}
-	if shown := uint64(l.GetShownGeneration()); shown != open.GetShownGeneration() && hasPreconditions(first) {
-		err := apierror.New(apierror.Conflict, "the earlier commit (%s) was not applied: its preconditions refer to generation %d, "+
-			"and the mount has been rebased onto %d since. Check the changes in %q against that generation, and commit again",
-			describeRequest(first), open.GetShownGeneration(), shown, l.record.GetDirectory())
-		err.Conflicts = open.GetConflict().GetConflicts()
-		return err
+	if l.hasRebasedPreconditions(open) {
+		return l.newRebasedError(open)
 	}
 	if mayMerge := cmp.Or(request.GetMerge(), first.GetMerge()) != pb.MergeMode_MERGE_MODE_NONE || l.hasMergeRules() || l.hasGitConflict(refusal); mayMerge {
 		return nil
@@ -265,7 +267,7 @@ func describeRequest(request *pb.CommitRequest) string {
 }
 
 // openRequest makes request the open one. One without options is stored only with its pending commit, because a plain commit repeats it anyway.
-func (l *CommitState) openRequest(request *pb.CommitRequest, hasInheritedKey bool) error {
+func (l *CommitState) openRequest(request *pb.CommitRequest, shownGeneration uint64, hasInheritedKey bool) error {
 	options := proto.CloneOf(request)
 	options.Directory, options.ReservationId, options.AcknowledgementId = nil, nil, ""
 	state := l.newState()
@@ -275,7 +277,7 @@ func (l *CommitState) openRequest(request *pb.CommitRequest, hasInheritedKey boo
 	if !l.HasPending() { // Otherwise the next outcome is that of the pending commit.
 		state.LastAcknowledgementId = request.GetAcknowledgementId()
 	}
-	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: uint64(l.GetShownGeneration()), HasInheritedKey: hasInheritedKey}
+	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: shownGeneration, HasInheritedKey: hasInheritedKey}
 	if proto.Size(options) == 0 {
 		l.state, l.isRequestUnstored = state, l.isRequestUnstored || l.state.GetOpenRequest() == nil
 		return nil

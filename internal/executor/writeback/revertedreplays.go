@@ -35,21 +35,29 @@ func (l *CommitState) describeRevertedReplays(capture *snapshot.Capture, changes
 	return messages
 }
 
-// checkRevertedReplays returns a conflict for the reverted replays among undonePaths.
-func (c *commit) checkRevertedReplays(ctx context.Context, undonePaths []string) error {
+// checkRevertedReplays returns a conflict for the reverted replays among undonePaths, and makes that the result of the request key.
+// If another commit has used the key meanwhile, it returns that result instead.
+func (c *commit) checkRevertedReplays(ctx context.Context, undonePaths []string) (*pb.Result, error) {
 	paths := c.listRevertedReplays(c.capture, undonePaths)
 	head, err := c.readHead(ctx, paths)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var conflicts []*pb.Conflict
+	var preconditions []*pb.Precondition
 	for _, path := range paths {
 		if upstream := head.entries[path]; len(conflicts) < MaxReservedPaths && !upstream.entry.HasSameContent(c.capture.Tree.Get(path)) {
 			generation := cmp.Or(upstream.changedGeneration, upstream.readGeneration) // A path below a deleted directory has no history.
 			conflicts = append(conflicts, &pb.Conflict{Path: []byte(path), Generation: uint64(generation), Author: upstream.author, Labels: upstream.labels})
+			preconditions = append(preconditions, &pb.Precondition{Path: []byte(path), BaseGeneration: uint64(c.getBaseGeneration(path))})
 		}
 	}
-	return c.explainCommittedChanges(conflicts, reasonRevertedReplay)
+	if len(conflicts) > 0 && c.request.GetRequestKey() != "" {
+		if result, err := c.recordConflict(ctx, c.mountID, preconditions); err != nil || result.GetReplayed() {
+			return result, c.explainRefusal(err)
+		}
+	}
+	return nil, c.explainCommittedChanges(conflicts, reasonRevertedReplay)
 }
 
 // mergeRevertedReplays applies --ours and --theirs to the reverted replays, and to their atomic groups.

@@ -267,7 +267,7 @@ func (c *commit) removeUndoneChanges(ctx context.Context) error {
 	}
 	first, err := c.lookUpFirstResult(ctx)
 	if first == nil && err == nil {
-		err = c.checkRevertedReplays(ctx, undonePaths)
+		first, err = c.checkRevertedReplays(ctx, undonePaths)
 	}
 	if err != nil {
 		return err

@@ -1,0 +1,81 @@
+package writeback
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestConflictOfARevertedReplayUsesItsKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	first, second := client.CommitOptions{RequestID: "first"}, client.CommitOptions{RequestID: "second"}
+	for name, c := range map[string]struct {
+		step, undo string
+		merge      client.MergeMode
+	}{
+		"with another change":      {step: "echo 1 > marker", undo: "rm marker; echo 1 > result"},
+		"without changes":          {step: "echo 1 > marker", undo: "rm marker"},
+		"deleted directory":        {step: "rm -r directory", undo: "mkdir directory; echo 1 > directory/file"},
+		"a merge leaves it unused": {step: "echo 1 > marker", undo: "rm marker", merge: client.MergeText},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t, cluster, "mkdir directory; echo 1 > directory/file")
+			original, rerun := w.mount(0, c.step), w.mount(0, c.step)
+			original.commit(first)
+			require.True(t, rerun.commit(first).Replayed)
+			refusal := rerun.execute(c.undo).failCommit(client.CommitOptions{RequestID: second.RequestID, Merge: c.merge}, client.ErrConflict)
+			require.Len(t, w.readLog(), 2)
+			if original.execute("echo 2 > result"); c.merge != "" {
+				require.EqualValues(t, 3, original.commit(second).Generation)
+				return
+			}
+			require.Equal(t, refusal.Conflicts, original.failCommit(second, client.ErrConflict).Conflicts)
+			require.Equal(t, refusal.Conflicts, rerun.failCommit(second, client.ErrConflict).Conflicts)
+			rerun.failCommit(plain, client.ErrConflict)
+		})
+	}
+}
+
+func TestConflictOfPreconditionsFromBeforeARebase(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	droppingClient := newClientWithoutExecutor(t, cluster)
+	for name, c := range map[string]struct{ required, upstream, expectedPath string }{
+		"changed file":           {"input", "echo 2 > input", "input"},
+		"changed match":          {"in*", "echo 2 > input", "input"},
+		"glob without its match": {"in*", "rm input", ""},
+		"unrelated change":       {"input", "echo 1 > other", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, options := newWorkspace(t, cluster, "echo 1 > input"), client.CommitOptions{RequestID: "job", RequireUnchanged: []string{c.required}}
+			r := w.mount(0, "echo result > output").commitWithoutReply(droppingClient, options)
+			w.mount(0, c.upstream).commit(client.CommitOptions{Author: "upstream"})
+			r.rebase(client.RebaseOptions{})
+			conflicts := r.failCommit(plain, client.ErrConflict).Conflicts
+			require.Len(t, conflicts, 1)
+			require.Equal(t, []any{c.expectedPath, uint64(2), "upstream"}, []any{conflicts[0].Path, conflicts[0].Generation, conflicts[0].Author})
+			w.mount(0, "echo rerun > output").failCommit(options, client.ErrConflict)
+			require.EqualValues(t, 3, r.commit(plain).Generation)
+		})
+	}
+	t.Run("a retryable error keeps the request", func(t *testing.T) {
+		w, lossyClient := newWorkspace(t, cluster, "echo 1 > input"), newClientWithoutReplies(t, cluster)
+		r := w.mount(0, "cp input output").interruptCommit(lossyClient, guardedJob)
+		w.change("echo 2 > input")
+		r.rebase(client.RebaseOptions{})
+		r.interruptCommit(r.client, guardedJob).commitWithoutReply(lossyClient, guardedJob)
+		require.Equal(t, []string{"input"}, listConflictPaths(r.failCommit(guardedJob, client.ErrConflict)))
+	})
+	t.Run("an applied key is replayed", func(t *testing.T) {
+		w := newWorkspace(t, cluster, "echo 1 > input")
+		r := w.mount(0, "cp input output").commitWithoutReply(droppingClient, guardedJob)
+		w.mount(0, "cp input rerun-output").commit(guardedJob)
+		r.rebase(client.RebaseOptions{})
+		require.True(t, r.commit(plain).Replayed)
+		r.failCommit(plain, client.ErrAlreadyExists)
+	})
+}
