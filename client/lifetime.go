@@ -176,6 +176,7 @@ type CleanupResult struct {
 
 // Cleanup unmounts the selected mounts. It keeps each that is in use, belongs to a live Run, has unsaved changes, or was mounted or renewed within its TTL.
 // Without Discard it also keeps one whose applied commit no caller knows of.
+// If an unmount gets no reply, it returns ErrOutcomeUnknown with the result for the preceding mounts.
 func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupResult, error) {
 	result := CleanupResult{Unmounted: []string{}, Kept: []KeptMount{}}
 	if options.Discard && len(options.Labels) == 0 {
@@ -199,6 +200,8 @@ func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupRe
 				result.UnreportedCommits = append(result.UnreportedCommits, *commit)
 			}
 			result.Unmounted = append(result.Unmounted, mount.Path)
+		} else if errors.Is(err, ErrOutcomeUnknown) && errors.Unwrap(err) != nil { // The executor's own errors have no local cause.
+			return result, newError(ErrOutcomeUnknown, "unmount %q: %w", mount.Path, err)
 		} else if !errors.Is(err, ErrNotFound) {
 			result.Kept = append(result.Kept, newKeptMount(mount.Path, GetCode(err), err.Error()))
 		}

@@ -96,10 +96,12 @@ mounted or renewed within its TTL.`, "snapws cleanup --older-than 6h\nsnapws cle
 				options.OlderThan = 0
 			}
 			result, err := executor.Cleanup(ctx, options)
-			if err != nil {
+			if err != nil && len(result.Unmounted)+len(result.Kept) == 0 {
 				return err
+			} else if err != nil && a.json {
+				return &partialFailure{err, result}
 			}
-			return a.printApplied(result, func(out *textWriter) {
+			printErr := a.printApplied(result, func(out *textWriter) {
 				out.printLine("unmounted %d, kept %d", len(result.Unmounted), len(result.Kept))
 				for _, commit := range result.UnreportedCommits {
 					out.printUnreported(commit)
@@ -108,6 +110,7 @@ mounted or renewed within its TTL.`, "snapws cleanup --older-than 6h\nsnapws cle
 					out.printLine("%s\t%s", formatPath(mount.Path), mount.Message)
 				}
 			})
+			return cmp.Or(err, printErr)
 		})
 	command.Flags().DurationVar(&options.OlderThan, "older-than", 24*time.Hour,
 		"consider only mounts that were made at least this `duration` ago; with --label, 0 by default")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,27 @@ func TestCleanupSparesAMountThatReplacedTheListedOne(t *testing.T) {
 	require.NoError(t, errors.Join(err, <-replaced))
 	require.Empty(t, result.Unmounted)
 	require.Equal(t, files{"a": "1\n"}, r.readFiles())
+}
+
+func TestCleanupExits76AfterALostReply(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})
+	w := newWorkspace(t, cluster, "")
+	paths := []string{w.mount(0, "").Path, w.mount(0, "").Path}
+	var unmountCount atomic.Int32
+	socket := startProxy(t, cluster, func(response *http.Response) error {
+		if strings.HasSuffix(response.Request.URL.Path, "/Unmount") && unmountCount.Add(1) == 2 {
+			return http.ErrAbortHandler
+		}
+		return nil
+	})
+	report := runJSON[struct {
+		client.CleanupResult
+		Error struct{ Message string }
+	}](t, cluster, 76, "cleanup", "--older-than=0s", "--socket", socket)
+	require.Equal(t, []string{min(paths[0], paths[1])}, report.Unmounted)
+	require.Empty(t, report.Kept)
+	require.Contains(t, report.Error.Message, max(paths[0], paths[1]))
 }
 
 func TestCleanupSparesALiveRun(t *testing.T) {

@@ -21,6 +21,11 @@ func newClientWithoutReplies(t *testing.T, cluster *testcluster.Cluster) *client
 
 // newProxiedClient returns a client of the first executor, whose replies pass inspectReply. Its error breaks the connection.
 func newProxiedClient(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*http.Response) error) *client.Client {
+	return client.New(startProxy(t, cluster, inspectReply))
+}
+
+// startProxy returns the socket path of newProxiedClient's proxy.
+func startProxy(t *testing.T, cluster *testcluster.Cluster, inspectReply func(*http.Response) error) string {
 	path := cluster.NewPath()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", path)
 	require.NoError(t, err)
@@ -37,7 +42,7 @@ func newProxiedClient(t *testing.T, cluster *testcluster.Cluster, inspectReply f
 	}}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
-	return client.New(path)
+	return path
 }
 
 func TestLostReplyOfCommitToFork(t *testing.T) {

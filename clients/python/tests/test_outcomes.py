@@ -113,6 +113,27 @@ def test_run_names_a_mount_whose_reply_was_lost(client, workspace, fail_next_rep
     assert failure.value.kept_path
 
 
+def test_cleanup_raises_after_a_lost_reply(client, workspace, fail_next_reply):
+    labels = {"run": workspace}
+    mount = client.mount(workspace, labels=labels)
+    lost_reply = snapws.OutcomeUnknownError("no reply")
+    fail_next_reply("Unmount", lost_reply)
+    with pytest.raises(snapws.OutcomeUnknownError) as failure:
+        client.cleanup(labels=labels)
+    assert str(mount.path) in str(failure.value)
+    assert failure.value.cleanup_result == snapws.CleanupResult([], [])
+
+
+def test_cleanup_keeps_a_mount_with_an_unreported_commit(client, workspace, fail_next_reply):
+    labels = {"run": workspace}
+    mount = client.mount(workspace, labels=labels)
+    write_output(mount)
+    fail_next_reply("Commit", snapws.OutcomeUnknownError("no reply"))
+    with pytest.raises(snapws.OutcomeUnknownError):
+        mount.commit()
+    assert [kept.code for kept in client.cleanup(labels=labels).kept] == ["outcome_unknown"]
+
+
 def test_run_outlives_a_change_of_the_working_directory(client, workspace, tmp_path, monkeypatch):
     def work(mount):
         write_output(mount)

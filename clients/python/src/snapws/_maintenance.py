@@ -48,6 +48,7 @@ def cleanup(
 
     One that is in use, or was mounted or renewed within its TTL, is kept. So is one with unsaved changes
     or an applied commit that no caller knows of, unless discard is set, which needs labels.
+    An unmount that gets no reply raises OutcomeUnknownError.
     """
     if discard and not labels:
         raise InvalidArgumentError("a cleanup that discards changes needs labels")
@@ -64,5 +65,9 @@ def cleanup(
             except NotFoundError:
                 pass  # It has ended meanwhile.
             except SnapwsError as error:
+                if isinstance(error, OutcomeUnknownError) and not error._is_from_executor:
+                    failure = OutcomeUnknownError(f"unmount {str(info.path)!r}: {error}")
+                    failure.cleanup_result = result
+                    raise failure from error
                 result.kept.append(results.KeptMount(info.path, error.code, str(error)))
     return result

@@ -527,6 +527,7 @@ def decode_error_detail(data: bytes) -> errors.SnapwsError:
     if isinstance(error, errors.ConflictError):
         error.conflicts = conflicts
     error.committed_generation = fields.integers.get(5, 0)
+    error._is_from_executor = True
     error._needs_acknowledgement = bool(fields.integers.get(6))
     error._concerns_earlier_request = bool(fields.integers.get(7))
     return error

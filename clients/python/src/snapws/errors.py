@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import ClassVar
 
-from .results import Conflict
+from .results import CleanupResult, Conflict
 
 
 class SnapwsError(Exception):
@@ -16,6 +16,7 @@ class SnapwsError(Exception):
     """The mount that a run or a with block left in place, because it may hold unsaved work."""
     committed_generation: int = 0
     """The generation of a commit that was applied before this error: an unreported one, or that of a with block."""
+    _is_from_executor: bool = False
     _needs_acknowledgement: bool = False
     _concerns_earlier_request: bool = False
 
@@ -99,6 +100,8 @@ class OutcomeUnknownError(SnapwsError):
     """The request may be applied. Repeat a commit with the same arguments, or another call with its request_id."""
 
     code = "outcome_unknown"
+    cleanup_result: CleanupResult | None = None
+    """From cleanup, the result for the mounts before the one whose unmount got no reply."""
 
 
 def note_committed(error: BaseException, generation: int) -> None:
