@@ -58,7 +58,7 @@ func TestConflictOfPreconditionsFromBeforeARebase(t *testing.T) {
 			conflicts := r.failCommit(plain, client.ErrConflict).Conflicts
 			require.Len(t, conflicts, 1)
 			require.Equal(t, []any{c.expectedPath, uint64(2), "upstream"}, []any{conflicts[0].Path, conflicts[0].Generation, conflicts[0].Author})
-			w.mount(0, "echo rerun > output").failCommit(options, client.ErrConflict)
+			w.mount(0, "echo rerun > output").failCommit(client.CommitOptions{RequestID: options.RequestID}, client.ErrConflict)
 			require.EqualValues(t, 3, r.commit(plain).Generation)
 		})
 	}
