@@ -49,13 +49,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
-### [A plain commit ignores an unstored `--to-fork`](bugs/request-records-are-missed.md)
-
-- **Trigger:** A commit with a key or a precondition exits 76 and is not applied. `commit --to-fork`, or one with over 3 KiB of other preconditions, then exits 76 before the executor stores it. The next plain commit saves to the workspace under the first one's conditions. Also, `mounts` shows no `problem` for a request or result that only a client's record names.
-- **Cause:** `AdoptRequest` takes an empty record for that of an open request with conditions (C27). `mounts` adopts no records (C3).
-- **Suggested fix:** Compare the acknowledgement IDs of the empty record and the open request. No fix was tried.
-- **Test:** `TestRequestRecordIsMissed` in `test/writeback`, as expected failures.
-
 ### [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
@@ -178,13 +171,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
 
-### [A request ID that got a conflict is applied later](bugs/reverted-replay-leaves-its-key-unused.md)
-
-- **Trigger:** A keyed commit exits 3 because its mount undid a replayed change. A later commit with that key is applied, and does not get the conflict.
-- **Cause:** The executor refuses that commit itself, and only storage records a key's result (C19).
-- **Suggested fix:** Send the reverted paths as preconditions. No fix was tried.
-- **Test:** `TestConflictOfARevertedReplayLeavesItsKeyUnused` in `test/writeback`, as an expected failure.
-
 ### [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
 - **Trigger:** A caller's source or target path leads through a bind mount of a subdirectory of a copy or of another executor's overlay. Or it leads through another executor's mount whose root has no mark: one of an earlier release, a copy without extended attributes, or one whose executor lacks `CAP_SYS_ADMIN` and whose run removed the mark.
@@ -276,13 +262,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A real move leaves the same evidence, and must be saved.
 - **Test:** `TestRebuiltOutputConflictsAsAMove` in `test/writeback`, as expected failures.
 
-### [After two lost calls, the repeat of an applied commit exits 1](bugs/second-lost-call-hides-a-result.md)
-
-- **Trigger:** `commit -m TEXT` is applied and exits 76. Its repeat exits 76 before the executor stores it. `status` runs, and the mount's parent is renamed. The next repeat is `not_found`.
-- **Cause:** The second record opens a request beside the outcome, so `reportOutcome` does not report that (C3).
-- **Why no fix:** The second call may be a new commit, for which that result would be a false success.
-- **Test:** `TestSecondLostCallHidesAnAppliedCommit` in `test/writeback`, as an expected failure.
-
 ### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20).
@@ -344,6 +323,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
 - A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
+- The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
@@ -376,8 +356,6 @@ Commits and checkpoints:
 
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
-- A `cleanup` whose reply to an unmount is lost exits 0, and lists the removed mount under `kept` with the code `outcome_unknown`.
-- A conflict from preconditions that a commit inherited across a rebase can have an empty `error.conflicts` (X5).
 - Kept copies whose unmount had timed out once kept their TTL.
 
 Storage and operations:
