@@ -113,13 +113,22 @@ func TestRunsTogetherLeaveTheReserve(t *testing.T) {
 				writers.Go(func() { byteCounts[index] = fillFile(t, fmt.Sprint(mount.Path, "/large", index)) })
 			}
 			writers.Wait()
-			var status unix.Statfs_t
-			require.NoError(t, unix.Statfs(d.mountPoint, &status))
-			require.Greater(t, int64(status.Bavail)*status.Bsize, int64(32<<20))
-			require.Less(t, int64(status.Bavail)*status.Bsize, int64(smallDiskBytes/4), "the runs could use the rest")
-			if stop != nil {
-				executor.Restart()
+			requireFreeBytesBelow := func(maxBytes int64) {
+				var status unix.Statfs_t
+				require.NoError(t, unix.Statfs(d.mountPoint, &status))
+				require.Greater(t, int64(status.Bavail)*status.Bsize, int64(32<<20))
+				require.Less(t, int64(status.Bavail)*status.Bsize, maxBytes, "the runs could use the rest")
 			}
+			if stop == nil {
+				// A run that was refused early gets a new share of what slower runs have left. Runs that write in sequence thus leave (11/12)^12 of the headroom.
+				requireFreeBytesBelow(smallDiskBytes / 2)
+				executor.Stop()
+				for index, mount := range mounts {
+					fillFile(t, fmt.Sprint(mount.Path, "/rest", index))
+				}
+			}
+			requireFreeBytesBelow(smallDiskBytes / 4)
+			executor.Restart()
 			for index, mount := range mounts {
 				requireFilled(t, fmt.Sprint(mount.Path, "/large", index), byteCounts[index])
 				requireCommit(t, executor, mount)

@@ -40,3 +40,58 @@ func TestSameMoveOfADirectoryMergesWithSeveralEdits(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveThatBothSidesEditedConflicts(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, c := range []struct {
+			options      client.CommitOptions
+			upstreamEdit string
+		}{{union, "echo redacted > b.log"}, {text, ": > b.log"}} {
+			w := newWorkspace(t, cluster, "echo secret > a.log")
+			r := w.mount(0, "mv a.log b.log; echo more >> b.log")
+			w.change("mv a.log b.log; " + c.upstreamEdit)
+			require.Equal(t, []string{"b.log"}, listConflictPaths(r.failCommit(c.options, client.ErrConflict)), c.upstreamEdit)
+		}
+	})
+}
+
+func TestCommitOfAMoveTargetAloneRepeatsNoLine(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo 1 > a.log")
+		r := w.mount(0, "mv a.log b.log")
+		w.change("mv a.log b.log; echo 2 >> b.log")
+		options := union
+		options.Paths = []string{"b.log"}
+		r.commit(options)
+		require.Equal(t, files{"b.log": "1\n2\n"}, w.readHead())
+	})
+}
+
+func TestTwoNewFilesConflictIfOneIsEmpty(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, c := range [][2]string{{"touch claim", "touch claim"}, {"touch claim", "echo 1 > claim"}, {"echo 1 > claim", "touch claim"}} {
+			w := newWorkspace(t, cluster, "echo 1 > other")
+			r := w.mount(0, c[0])
+			w.change(c[1])
+			require.Equal(t, []string{"claim"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
+		}
+	})
+}
+
+func TestChoicesCannotDropBothNamesOfAMovedFile(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const moveInside, moveOutside = "mv report old/report", "mv report final; rmdir old"
+		for _, c := range []struct {
+			own, upstream string
+			options       client.RebaseOptions
+		}{
+			{moveInside, moveOutside, client.RebaseOptions{Ours: []string{"report"}, Theirs: []string{"old"}}},
+			{moveOutside, moveInside, client.RebaseOptions{Ours: []string{"old"}, Theirs: []string{"report"}}},
+		} {
+			w := newWorkspace(t, cluster, "mkdir old; echo 1 > report")
+			r := w.mount(0, c.own)
+			w.change(c.upstream)
+			require.Equal(t, []string{"report"}, listConflictPaths(r.failRebase(c.options)), c.own)
+		}
+	})
+}

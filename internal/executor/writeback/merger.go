@@ -262,7 +262,7 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 
 // mergeStructure resolves the conflicts between moves, and between a path and its directory, after mergeChange has resolved those of single paths.
 func (m *merger) mergeStructure() {
-	m.mergeMoves()
+	keptTargets := m.mergeMoves()
 	for _, path := range sortKeys(m.entries) {
 		entry, ok := m.entries[path]
 		if !ok {
@@ -278,6 +278,11 @@ func (m *merger) mergeStructure() {
 					m.resolveSurvivor(descendant.Path, path)
 				}
 			}
+		}
+	}
+	for source, target := range keptTargets {
+		if !m.getResult(target).Exists() {
+			m.unresolved[source] = fmt.Sprintf("its choice keeps only the new name %q, which another choice drops", target)
 		}
 	}
 }

@@ -52,7 +52,8 @@ func (m *merger) findAncestor(c change, upstream manifest.Entry) manifest.Entry 
 		return c.before
 	}
 	for _, source := range m.getMoveSources()[getContentKey(c.after)] {
-		if (source.ModifiedNanos == c.after.ModifiedNanos || m.isRenamedFrom(c, source)) && (isEqual || m.isOnlyPossibleSource(theirs, source, upstream)) {
+		if isEqual && source.Size == 0 ||
+			(source.ModifiedNanos == c.after.ModifiedNanos || m.isRenamedFrom(c, source)) && (isEqual || m.isOnlyPossibleSource(theirs, source, upstream)) {
 			return source
 		}
 	}
@@ -110,9 +111,18 @@ func (m *merger) listUnmatchedSources(s side) []string {
 				}
 			}
 		}
+		slices.Sort(paths)
 		m.unmatchedSources[s] = paths
 	}
 	return paths
+}
+
+// hasSourceWithoutTarget reports whether both sides may have moved and edited one file: neither has its content at a new path.
+func (m *merger) hasSourceWithoutTarget() bool {
+	return len(m.getMoveSources()) > 0 && slices.ContainsFunc(m.listUnmatchedSources(ours), func(source string) bool {
+		_, found := slices.BinarySearch(m.listUnmatchedSources(theirs), source)
+		return found
+	})
 }
 
 // isRenamedFrom reports whether the mount's new file of c has the inode of source.
@@ -154,10 +164,12 @@ func (m *merger) listMoveTargets(tree manifest.Tree) map[contentKey][]string {
 }
 
 // mergeMoves finds the files that the two sides moved to different paths. It needs the whole head if both sides deleted a file.
-func (m *merger) mergeMoves() {
+// It returns, by source, the target that must stay because a choice has dropped the other one.
+func (m *merger) mergeMoves() map[string]string {
 	if len(m.isDeletedTwice) == 0 {
-		return
+		return nil
 	}
+	keptTargets := map[string]string{}
 	ourTargets, theirTargets := m.listMoveTargets(m.capture.Tree), m.listMoveTargets(m.head)
 	for key, sources := range m.getMoveSources() {
 		onlyOurs, onlyTheirs := subtractPaths(ourTargets[key], theirTargets[key]), subtractPaths(theirTargets[key], ourTargets[key])
@@ -177,12 +189,14 @@ func (m *merger) mergeMoves() {
 				m.unresolved[source.Path] = fmt.Sprintf("moved to %q here and to %q upstream", onlyOurs[0], onlyTheirs[0])
 			case !isUnambiguous:
 			case choice == ours && !m.savedTree.Get(onlyTheirs[0]).Exists() && !m.capture.Tree.Get(onlyTheirs[0]).Exists():
-				m.entries[onlyTheirs[0]] = manifest.Entry{Path: onlyTheirs[0]}
+				m.entries[onlyTheirs[0]], keptTargets[source.Path] = manifest.Entry{Path: onlyTheirs[0]}, onlyOurs[0]
 			case choice == theirs && !m.savedTree.Get(onlyOurs[0]).Exists():
 				delete(m.entries, onlyOurs[0])
+				keptTargets[source.Path] = onlyTheirs[0]
 			}
 		}
 	}
+	return keptTargets
 }
 
 // subtractPaths returns the paths that are not in others, which is sorted.

@@ -175,6 +175,8 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		// Upstream may have moved a deleted file to any path, or any file onto a deleted output.
 		if path := change.after.Path; !change.after.Exists() && l.isStale(head, path) {
 			l.needsTree = l.needsTree || change.isDeletedOnBothSides(head.entries[path].entry) || l.isRegenerableIn(path, l.savedTree)
+		} else if len(l.request.GetPaths()) > 0 && change.before.Size == 0 && change.after.Kind == manifest.File && l.isStale(head, path) {
+			l.needsTree = true // The file may be a move whose source is not selected.
 		}
 	}
 	if l.needsTree {
