@@ -68,9 +68,9 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [An edit that a power loss tore is committed](bugs/torn-uncommitted-edit-is-committed.md)
 
-- **Trigger:** After a power loss, the run appends to a torn file, or runs `touch -m` or `touch -r` on it, before the commit. Or the file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead.
-- **Cause:** Any write counts as the run's acceptance, and a file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
-- **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable. No fix was tried for the append.
+- **Trigger:** Before a power loss, a file was overwritten in place and extended, or it has an earlier, complete version. Or its writeback failed while the executor was dead. Or a run appends to a torn file of a copy before the executor has recovered the mount.
+- **Cause:** A file that ends within a block looks finished. The kernel reports a writeback error only until some program has seen it.
+- **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
 
 ### [An excluded file that resembles a deleted one is saved](bugs/derived-excluded-file-is-saved.md)
@@ -324,9 +324,9 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 
 - A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
-- A rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`.
+- An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
-- A torn file that is written again at its size and then gets two equal times, as by `touch`, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
+- A torn file that is written again without a truncation, or that has no sentinel extent and does not shrink, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
 - In a precondition, an existing name with only a class, alternatives or an escape, such as `[id]`, [is literal](bugs/file-named-like-a-wildcard-disabled-a-glob.md), and no glob.
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
@@ -349,7 +349,6 @@ Mounts:
 - A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined.
 - Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
-- On a copy on Btrfs, uncommitted Git objects vanished in three power losses despite `core.fsync=all`. 18 controls outside a mount kept them.
 - An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:

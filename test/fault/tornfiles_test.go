@@ -323,3 +323,56 @@ func TestFileAboveTheWorkspaceLimitLeavesTornFilesMarked(t *testing.T) {
 		})
 	}
 }
+
+// The first script syncs the states that a power loss leaves of unsynced files.
+func TestChangeThatKeepsTornBytesConfirmsNothing(t *testing.T) {
+	runOnEachDisk(t, func(f *diskFixture) {
+		path := f.mountOnDisk("run")
+		f.runScript(path, ": >edited; seq 9999 | head -c 8192 | tee log mtime patched reference touched; touch -d @1000000000 log; sync -f .")
+		f.cutPower()
+		f.reboot()
+		require.Equal(f.t, "8192 1000000000\n", f.runScript(path, "stat -c '%s %Y' log"))
+		requireRefusal := func() {
+			_, err := f.commit(path)
+			require.ErrorIs(f.t, err, client.ErrBaseDamaged)
+			require.ErrorContains(f.t, err, `"edited" may be incomplete, and so may 5 other file(s), such as ["log" "mtime" "patched" "reference" "touched"]`)
+		}
+		for _, script := range []string{
+			"printf a >>edited; seq 99999 >>log; touch -m mtime; echo x | dd of=patched conv=notrunc status=none; touch touched; echo a >>touched; " +
+				"touch -a -d 2001-01-01 deleted; touch -r deleted reference",
+			"echo b | tee -a edited log; sync edited log",
+		} {
+			f.runScript(path, script)
+			requireRefusal()
+			f.executor.Kill()
+			f.executor.Restart()
+		}
+		f.cutPower()
+		f.reboot()
+		requireRefusal()
+
+		// The new content of "edited" and of "mtime" starts with their torn bytes.
+		f.runScript(path, "printf 'ab\nc\n' >edited; seq 9999 >mtime; echo new >patched; echo more >>patched; touch -a log reference touched; chmod 600 log")
+		_, err := f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, "echo c >>log")
+		_, err = f.commit(path)
+		require.NoError(f.t, err)
+		f.runScript(path, "diff -r . "+f.mountHead())
+	})
+}
+
+// A set-user-ID file gets no sentinel extent.
+func TestTornFileWithoutASentinelIsRefusedAfterAnAppend(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	path := f.mountOnDisk("run")
+	f.runScript(path, "seq 9999 | head -c 8192 | tee appended rewritten; chmod u+s appended rewritten; sync -f .")
+	f.cutPower()
+	f.reboot()
+	f.runScript(path, "echo a >>appended; echo a >rewritten")
+	_, err := f.commit(path)
+	require.ErrorContains(t, err, `"appended" may be incomplete: `)
+	f.runScript(path, "touch -a appended")
+	_, err = f.commit(path)
+	require.NoError(t, err)
+}

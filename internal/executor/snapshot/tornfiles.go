@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"os"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -32,12 +34,16 @@ func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureO
 	} else if options.ConfirmTornFiles {
 		return nil, s.confirmTornFiles()
 	}
-	markCount := len(s.torn.changedNanos)
+	markCount, metadata := len(s.torn.changedNanos), maps.Clone(s.torn.metadata)
 	for path := range s.newTornCheck(*options.Saved, tree, s.LossIntervals).listTornFiles(root, options.Selection) {
 		paths = append(paths, path)
 	}
 	if len(s.torn.changedNanos) < markCount {
 		_ = s.storeTornState(tornMarksName) // A mark that has ended and stays on disk can only refuse its file again.
+	}
+	if !maps.Equal(metadata, s.torn.metadata) {
+		_ = s.storeTornState(tornMetadataName)               // With the earlier metadata, a restart can only refuse a confirmed file again.
+		waitForNewerChangeTime(time.Now().UnixNano(), false) // A later `touch -a` must set an atime that no mark has.
 	}
 	if len(paths) == 0 || options.AllowTornFiles {
 		return paths, nil
@@ -47,7 +53,7 @@ func (s *Scanner) findTornFiles(root *node, tree manifest.Tree, options CaptureO
 		others = fmt.Sprintf(", and so may %d other file(s), such as %q", len(paths)-1, paths[1:min(len(paths), maxReportedTornPaths)])
 	}
 	return nil, apierror.New(apierror.BaseDamaged, "%q may be incomplete%s: the machine stopped before the run's changes were known to be on disk; "+
-		"nothing was saved: write such a file again, run `touch -a` on it to save it as it is, or save all with `snapws commit --accept-torn-files`",
+		"nothing was saved: replace such a file, run `touch -a` on it to save it as it is, or save all with `snapws commit --accept-torn-files`",
 		paths[0], others)
 }
 
@@ -154,23 +160,37 @@ func (c tornCheck) lacksData(saved, file manifest.Entry, mayBeRenamed bool) bool
 
 // hasUnwrittenRange uses FS_IOC_FIEMAP, because SEEK_HOLE takes an unwritten extent for data once it has been read.
 func hasUnwrittenRange(descriptor int, size int64) bool {
-	const fiemapRequest, syncFlag, unwrittenFlag = 0xc020660b, 1, 0x800
 	for offset := uint64(0); offset < uint64(size); {
-		request := struct {
-			start, length                      uint64
-			flags, mappedCount, extentCount, _ uint32
-			extentStart, _, extentLength       uint64
-			_                                  [2]uint64
-			extentFlags                        uint32
-			_                                  [3]uint32
-		}{start: offset, length: uint64(size) - offset, flags: syncFlag, extentCount: 1}
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fiemapRequest, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		found, err := findFirstExtent(descriptor, offset, uint64(size)-offset)
+		if err != nil {
 			return false
 		}
-		if request.mappedCount == 0 || request.extentStart > offset || request.extentFlags&unwrittenFlag != 0 {
+		if found.length == 0 || found.start > offset || found.isUnwritten {
 			return true
 		}
-		offset = max(request.extentStart+request.extentLength, offset+1)
+		offset = max(found.start+found.length, offset+1)
 	}
 	return false
+}
+
+type fileExtent struct {
+	start, length uint64
+	isUnwritten   bool
+}
+
+// findFirstExtent returns the first extent that overlaps the length bytes at offset, or the zero value.
+func findFirstExtent(descriptor int, offset, length uint64) (fileExtent, error) {
+	const fiemapRequest, syncFlag, unwrittenFlag = 0xc020660b, 1, 0x800
+	request := struct {
+		start, length                      uint64
+		flags, mappedCount, extentCount, _ uint32
+		extentStart, _, extentLength       uint64
+		_                                  [2]uint64
+		extentFlags                        uint32
+		_                                  [3]uint32
+	}{start: offset, length: length, flags: syncFlag, extentCount: 1}
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fiemapRequest, uintptr(unsafe.Pointer(&request))); errno != 0 {
+		return fileExtent{}, errno
+	}
+	return fileExtent{request.extentStart, request.extentLength, request.extentFlags&unwrittenFlag != 0}, nil
 }

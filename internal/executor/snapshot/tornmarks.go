@@ -23,8 +23,8 @@ import (
 )
 
 // A rename, link or chmod moves a file's ctime out of its LossInterval, so each torn file is marked by its inode. The mark holds until
-// the file is written or `touch -a` confirms it. The inode gets FS_NOATIME_FL, so that a read cannot pass for that confirmation.
-// Setting both times confirms nothing: Git does that to an object's file in place of writing it again.
+// the file is truncated or `touch -a` confirms it. The inode gets FS_NOATIME_FL, so that a read cannot pass for that confirmation.
+// Another write keeps the torn bytes, and confirms nothing. Nor does setting the mtime: Git does that to an object's file in place of writing it again.
 
 // These files in ScannerConfig.TornFilesDirectory hold the fields of a tornState.
 const (
@@ -50,17 +50,21 @@ type tornMetadata struct {
 	AccessedNanos int64 `json:"atime"`
 	// BirthNanos tells the file from a later one with its inode number.
 	BirthNanos int64 `json:"btime"`
+	// HasSentinel says that the file has a sentinel extent, so it was not truncated since it was marked.
+	HasSentinel bool `json:"sentinel,omitempty"`
 }
 
-func newTornMetadata(descriptor int, stat *unix.Stat_t) tornMetadata {
+func newTornMetadata(descriptor int, stat *unix.Stat_t, hasSentinel bool) tornMetadata {
 	identity, _ := GetIdentity(descriptor, "") // The descriptor is valid.
-	return tornMetadata{stat.Size, convertToNanos(stat.Mtim), convertToNanos(stat.Atim), identity.BirthNanos}
+	return tornMetadata{stat.Size, convertToNanos(stat.Mtim), convertToNanos(stat.Atim), identity.BirthNanos, hasSentinel}
 }
 
-// isConfirmedBy reports whether the metadata can have become current by a write or `touch -a`.
-func (m tornMetadata) isConfirmedBy(current tornMetadata) bool {
-	isTouched := current.ModifiedNanos != m.ModifiedNanos && current.AccessedNanos != m.AccessedNanos && current.AccessedNanos == current.ModifiedNanos
-	return current.Size != m.Size || current.BirthNanos != m.BirthNanos || current != m && !isTouched
+// isConfirmedBy reports whether the file was replaced, truncated or given to `touch -a`. changedNanos is the ctime that belongs to current.
+func (m tornMetadata) isConfirmedBy(current tornMetadata, changedNanos int64) bool {
+	isTruncated := current.Size < m.Size || m.HasSentinel && !current.HasSentinel
+	// If both times are new, one call may have set both, unless the last change of the inode set the atime alone.
+	isAccessTimeSetAlone := current.ModifiedNanos == m.ModifiedNanos || current.AccessedNanos == changedNanos && current.ModifiedNanos != changedNanos
+	return current.BirthNanos != m.BirthNanos || isTruncated || current.AccessedNanos != m.AccessedNanos && isAccessTimeSetAlone
 }
 
 func (t *tornState) getFieldsByFileName() map[string]any {
@@ -112,24 +116,33 @@ func (s *Scanner) confirmTornFiles() error {
 	return err
 }
 
-// checkTornMark needs the mutex. It reports whether the file n at path is marked, and removes the mark of one that was written or confirmed since.
+// checkTornMark needs the mutex. It reports whether the file n at path is marked, and removes the mark of one that was truncated or confirmed since.
+// A mark that holds takes the file's current metadata, so that a later `touch -a` is its only difference.
 func (s *Scanner) checkTornMark(n *node, path string) bool {
 	changedNanos, isMarked := s.torn.changedNanos[n.version.inode]
 	if !isMarked {
 		return false
 	}
-	marked := s.torn.metadata[n.version.inode]
 	var stat unix.Stat_t
 	descriptor, err := openAt(s.Root, path, unix.O_PATH, s.resolveFlags)
 	if err == nil {
 		defer unix.Close(descriptor)
 		err = unix.Fstat(descriptor, &stat)
 	}
-	if err != nil || stat.Ino != n.version.inode || convertToNanos(stat.Mtim) != n.version.modifiedNanos { // Only n describes the captured content.
-		return n.version.changedNanos <= changedNanos || n.version.size == marked.Size && n.version.modifiedNanos == marked.ModifiedNanos
-	}
-	if convertToNanos(stat.Ctim) <= changedNanos || !marked.isConfirmedBy(newTornMetadata(descriptor, &stat)) {
+	if err != nil || stat.Ino != n.version.inode || convertToNanos(stat.Ctim) <= changedNanos {
 		return true
+	}
+	marked := s.torn.metadata[stat.Ino]
+	current := newTornMetadata(descriptor, &stat, marked.HasSentinel)
+	if hasSentinel, err := hasSentinelExtent(descriptor); err == nil && !hasSentinel {
+		current.HasSentinel = false
+	}
+	if !marked.isConfirmedBy(current, convertToNanos(stat.Ctim)) {
+		s.torn.metadata[stat.Ino] = current
+		return true
+	}
+	if current.ModifiedNanos != n.version.modifiedNanos { // Only n describes the captured content.
+		return n.version.changedNanos <= changedNanos || n.version.size == marked.Size && n.version.modifiedNanos == marked.ModifiedNanos
 	}
 	delete(s.torn.changedNanos, stat.Ino)
 	return false
@@ -224,7 +237,7 @@ func (s *Scanner) captureForTornScan(ctx context.Context, savedTrees []manifest.
 	return capture, unread, err
 }
 
-// MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until they are written or confirmed.
+// MarkTornFiles makes later captures of the mount, also in later processes, treat the files at paths as torn until they are truncated or confirmed.
 // The mount must have been created with paths as its Spec.TornPaths.
 func (c *Capture) MarkTornFiles(paths []string) error {
 	c.scanner.mutex.Lock()
@@ -240,15 +253,21 @@ func (c *Capture) MarkTornFiles(paths []string) error {
 }
 
 // markTornFiles needs the mutex. It marks all of nodes, which are indexed by path, that it can.
-// The flag changes a file's ctime, so its mark must be on disk first.
+// The flag and the sentinel extent change a file's ctime, so its mark must be on disk first.
 func (s *Scanner) markTornFiles(nodes map[string]*node) (pathErr error) {
 	if len(nodes) == 0 {
 		return nil
 	}
+	mayAllocate := hasSpaceForSentinels(s.Root, len(nodes))
 	for _, setsFlag := range []bool{false, true} {
 		for path, n := range nodes {
-			if err := s.markTornFile(n, path, setsFlag); err != nil {
+			if err := s.markTornFile(n, path, setsFlag, mayAllocate); err != nil {
 				pathErr = err
+			}
+		}
+		if setsFlag { // A sentinel extent that a power loss undid would read as a truncation.
+			if err := s.Flusher.SyncFileSystem(); err != nil {
+				return err
 			}
 		}
 		if err := s.storeTornState(tornMetadataName, tornMarksName); err != nil {
@@ -259,7 +278,7 @@ func (s *Scanner) markTornFiles(nodes map[string]*node) (pathErr error) {
 	return pathErr
 }
 
-func (s *Scanner) markTornFile(n *node, path string, setsFlag bool) error {
+func (s *Scanner) markTornFile(n *node, path string, setsFlag, mayAllocate bool) error {
 	const noAccessTimeFlag = 0x80 // FS_NOATIME_FL
 	descriptor, err := openAt(s.Root, path, fileFlags, s.resolveFlags)
 	if err != nil {
@@ -276,7 +295,8 @@ func (s *Scanner) markTornFile(n *node, path string, setsFlag bool) error {
 		// On a file system without the flag, a read and a change of the ctime together end the mark.
 		_ = unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noAccessTimeFlag))
 	}
+	hasSentinel := setsFlag && mayAllocate && allocateSentinelExtent(descriptor)
 	err = unix.Fstat(descriptor, &stat)
-	s.torn.metadata[stat.Ino] = newTornMetadata(descriptor, &stat)
+	s.torn.metadata[stat.Ino] = newTornMetadata(descriptor, &stat, hasSentinel)
 	return os.NewSyscallError("fstat", err)
 }
