@@ -45,6 +45,7 @@ type eraser struct {
 	fenceIndex, savedFenceIndex uint64
 	// listedIndex is the finish_index up to which each purge is erased or has a task.
 	listedIndex, savedIndex uint64
+	listed                  *listedPurges
 	tasks                   []*erasureTask
 }
 
@@ -71,6 +72,7 @@ func (s *service) newEraser() *eraser {
 	e := &eraser{service: s, path: filepath.Join(s.dataDirectory, erasedIndexFileName), fencePath: filepath.Join(s.dataDirectory, fenceIndexFileName)}
 	e.savedIndex, e.savedFenceIndex = durable.ReadNumber(e.path), durable.ReadNumber(e.fencePath)
 	e.listedIndex, e.fenceIndex = e.savedIndex, e.savedFenceIndex
+	e.listed = loadListedPurges(filepath.Join(s.dataDirectory, listedPurgesFileName))
 	s.session.SetErasureProgress(&pb.ErasureProgress{Index: e.savedIndex, FenceIndex: e.fenceIndex})
 	return e
 }
@@ -98,7 +100,7 @@ func (e *eraser) addTasks(ctx context.Context) error {
 	if len(e.tasks) >= maxErasureTasks {
 		return nil
 	}
-	request := &pb.ListPurgesRequest{AfterIndex: e.listedIndex, FenceIndex: new(e.fenceIndex)}
+	request := &pb.ListPurgesRequest{AfterIndex: e.listedIndex, FenceIndex: new(e.fenceIndex), Listed: e.listed.record}
 	response, err := storageclient.Read(ctx, e.storage, func(ctx context.Context, api storageAPI) (*pb.ListPurgesResponse, error) {
 		return api.ListPurges(ctx, request)
 	})
@@ -135,6 +137,7 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		}
 		e.addTask(record.GetFinishIndex(), record.GetFenceIndex(), erasures, endedPaths, kept)
 	}
+	e.listed.addResponse(e.listedIndex, response, e.storage.IsActive(format.StateVersion3))
 	e.listedIndex, e.fenceIndex = response.GetLastIndex(), fenceIndex
 	return nil
 }
@@ -206,7 +209,7 @@ func (e *eraser) advanceTasks(ctx context.Context) (err error) {
 		e.savedFenceIndex = e.fenceIndex
 	}
 	e.session.SetErasureProgress(progress)
-	return err
+	return errors.Join(err, e.listed.saveRecord()) // It is written last, because it keeps storage from listing its purges under the previous fence.
 }
 
 // hasExpiredMount reports whether storage has no pin for a mount of this workspace, or of a fork that has it as its root.

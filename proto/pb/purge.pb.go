@@ -715,7 +715,9 @@ type ListPurgesRequest struct {
 	// A finish_index.
 	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
 	// The fence_index that came with after_index. If it is set and not current, the list also has every purge since the next fence.
-	FenceIndex    *uint64 `protobuf:"varint,2,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
+	FenceIndex *uint64 `protobuf:"varint,2,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
+	// If fence_index is not current, the list also has every purge that this lacks. Release ee6ba23 ignores it.
+	Listed        *ListedPurges `protobuf:"bytes,3,opt,name=listed,proto3" json:"listed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,68 @@ func (x *ListPurgesRequest) GetFenceIndex() uint64 {
 	return 0
 }
 
+func (x *ListPurgesRequest) GetListed() *ListedPurges {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+// The purges that an executor has received.
+type ListedPurges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It says nothing about the purges up to this finish_index.
+	AfterIndex uint64 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	// Each has only finish_index and finish_clock.
+	Purges        []*PurgeRecord `protobuf:"bytes,2,rep,name=purges,proto3" json:"purges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedPurges) Reset() {
+	*x = ListedPurges{}
+	mi := &file_purge_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedPurges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedPurges) ProtoMessage() {}
+
+func (x *ListedPurges) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedPurges.ProtoReflect.Descriptor instead.
+func (*ListedPurges) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListedPurges) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ListedPurges) GetPurges() []*PurgeRecord {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
 type ListPurgesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first of the purges that finished after after_index, in that order, with only the fields that name their generations.
@@ -780,7 +844,7 @@ type ListPurgesResponse struct {
 
 func (x *ListPurgesResponse) Reset() {
 	*x = ListPurgesResponse{}
-	mi := &file_purge_proto_msgTypes[12]
+	mi := &file_purge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +856,7 @@ func (x *ListPurgesResponse) String() string {
 func (*ListPurgesResponse) ProtoMessage() {}
 
 func (x *ListPurgesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[12]
+	mi := &file_purge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +869,7 @@ func (x *ListPurgesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPurgesResponse.ProtoReflect.Descriptor instead.
 func (*ListPurgesResponse) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{12}
+	return file_purge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPurgesResponse) GetPurges() []*PurgeRecord {
@@ -849,7 +913,7 @@ type ErasureProgress struct {
 
 func (x *ErasureProgress) Reset() {
 	*x = ErasureProgress{}
-	mi := &file_purge_proto_msgTypes[13]
+	mi := &file_purge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +925,7 @@ func (x *ErasureProgress) String() string {
 func (*ErasureProgress) ProtoMessage() {}
 
 func (x *ErasureProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_purge_proto_msgTypes[13]
+	mi := &file_purge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +938,7 @@ func (x *ErasureProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureProgress.ProtoReflect.Descriptor instead.
 func (*ErasureProgress) Descriptor() ([]byte, []int) {
-	return file_purge_proto_rawDescGZIP(), []int{13}
+	return file_purge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ErasureProgress) GetIndex() uint64 {
@@ -951,13 +1015,18 @@ const file_purge_proto_rawDesc = "" +
 	"\vfence_index\x18\n" +
 	" \x01(\x04R\n" +
 	"fenceIndex\x12*\n" +
-	"\x11purged_source_ids\x18\v \x03(\fR\x0fpurgedSourceIds\"j\n" +
+	"\x11purged_source_ids\x18\v \x03(\fR\x0fpurgedSourceIds\"\x9b\x01\n" +
 	"\x11ListPurgesRequest\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
 	"afterIndex\x12$\n" +
 	"\vfence_index\x18\x02 \x01(\x04H\x00R\n" +
-	"fenceIndex\x88\x01\x01B\x0e\n" +
-	"\f_fence_index\"\xbe\x01\n" +
+	"fenceIndex\x88\x01\x01\x12/\n" +
+	"\x06listed\x18\x03 \x01(\v2\x17.snapws.v1.ListedPurgesR\x06listedB\x0e\n" +
+	"\f_fence_index\"_\n" +
+	"\fListedPurges\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x12.\n" +
+	"\x06purges\x18\x02 \x03(\v2\x16.snapws.v1.PurgeRecordR\x06purges\"\xbe\x01\n" +
 	"\x12ListPurgesResponse\x12.\n" +
 	"\x06purges\x18\x01 \x03(\v2\x16.snapws.v1.PurgeRecordR\x06purges\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12\x1d\n" +
@@ -984,7 +1053,7 @@ func file_purge_proto_rawDescGZIP() []byte {
 	return file_purge_proto_rawDescData
 }
 
-var file_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_purge_proto_goTypes = []any{
 	(*PurgeRequest)(nil),              // 0: snapws.v1.PurgeRequest
 	(*PurgeResponse)(nil),             // 1: snapws.v1.PurgeResponse
@@ -998,8 +1067,9 @@ var file_purge_proto_goTypes = []any{
 	(*UploadedLayout)(nil),            // 9: snapws.v1.UploadedLayout
 	(*PurgeRecord)(nil),               // 10: snapws.v1.PurgeRecord
 	(*ListPurgesRequest)(nil),         // 11: snapws.v1.ListPurgesRequest
-	(*ListPurgesResponse)(nil),        // 12: snapws.v1.ListPurgesResponse
-	(*ErasureProgress)(nil),           // 13: snapws.v1.ErasureProgress
+	(*ListedPurges)(nil),              // 12: snapws.v1.ListedPurges
+	(*ListPurgesResponse)(nil),        // 13: snapws.v1.ListPurgesResponse
+	(*ErasureProgress)(nil),           // 14: snapws.v1.ErasureProgress
 }
 var file_purge_proto_depIdxs = []int32{
 	2,  // 0: snapws.v1.PurgeResponse.remaining:type_name -> snapws.v1.ContentHolder
@@ -1007,12 +1077,14 @@ var file_purge_proto_depIdxs = []int32{
 	6,  // 2: snapws.v1.PurgeWorkspace.copies:type_name -> snapws.v1.WorkspaceCopy
 	9,  // 3: snapws.v1.DropUploads.layouts:type_name -> snapws.v1.UploadedLayout
 	6,  // 4: snapws.v1.PurgeRecord.copies:type_name -> snapws.v1.WorkspaceCopy
-	10, // 5: snapws.v1.ListPurgesResponse.purges:type_name -> snapws.v1.PurgeRecord
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 5: snapws.v1.ListPurgesRequest.listed:type_name -> snapws.v1.ListedPurges
+	10, // 6: snapws.v1.ListedPurges.purges:type_name -> snapws.v1.PurgeRecord
+	10, // 7: snapws.v1.ListPurgesResponse.purges:type_name -> snapws.v1.PurgeRecord
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_purge_proto_init() }
@@ -1021,14 +1093,14 @@ func file_purge_proto_init() {
 		return
 	}
 	file_purge_proto_msgTypes[11].OneofWrappers = []any{}
-	file_purge_proto_msgTypes[12].OneofWrappers = []any{}
+	file_purge_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_purge_proto_rawDesc), len(file_purge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package purge
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,42 @@ func TestPurgeAfterAnOverrideErasesLostGenerations(t *testing.T) {
 	f.requireFiles(first, "ws", map[string]string{"kept": "kept"})
 	// After a loss, a cache may have the last copy of a file.
 	requireFound(t, findMarkers(t, []*node{first}, unrelatedMarker)[unrelatedMarker], "segment")
+}
+
+func TestExecutorErasesAPurgeBetweenTwoOverridesAtVersion2(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Init(t, testcluster.Config{StorageCount: 5})
+	allNodes := cluster.Storage
+	survivor, oldNode := allNodes[0], allNodes[1]
+	oldNode.Argv[0] = testcluster.BuildCommit(t, "9f07e9e") // It keeps the cluster at format version 2.
+	f := startInitializedFixture(t, cluster)
+	first, second := f.Executors[0], f.Executors[1]
+	marker, content := f.newSecret()
+	f.Create("ws", "")
+	f.Create("other", "")
+	testcluster.WaitUntil(t, "format version 2 is active", func() bool { _, err := f.api.ListUsage(t.Context(), ""); return err == nil })
+	f.commitFiles(second, "ws", "", map[string]string{"secret": content})
+	f.requireFiles(second, "ws", map[string]string{"secret": content})
+	f.stopSurvivor()
+	oldNode.Stop()
+	f.extendLog(f.getAppliedIndex() + 200)
+	f.runPurge("delete", "other", "--purge")
+	f.waitForRemaining([]string{"storage storage-0", "storage storage-1"}, "delete", "other", "--purge")
+	second.Stop()
+	f.DeclareLostWithSurvivors(2)
+
+	f.runPurge("delete", "ws", "--purge")
+	testcluster.WaitUntil(t, "storage has finished the purge", func() bool {
+		return !slices.ContainsFunc(f.runPurge("delete", "ws", "--purge").Remaining, func(holder client.ContentHolder) bool { return holder.Kind == "storage" })
+	})
+	f.Storage = allNodes[:2]
+	f.DeclareLost()
+	f.Storage = allNodes
+	f.Create("after-the-fence", "")
+	f.waitForRemaining([]string{"executor executor-1"}, "delete", "ws", "--purge")
+	requireFound(t, findMarkers(t, []*node{second}, marker)[marker], "segment")
+
+	second.Restart()
+	f.waitForRemaining(nil, "delete", "ws", "--purge")
+	require.Empty(t, findMarkers(t, []*node{survivor, first, second}, marker))
 }

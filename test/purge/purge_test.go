@@ -37,7 +37,10 @@ type fixture struct {
 // startFixture has an executor of the default backend, and one of the copy backend.
 func startFixture(t *testing.T, config testcluster.Config) *fixture {
 	t.Parallel()
-	cluster := testcluster.Init(t, config)
+	return startInitializedFixture(t, testcluster.Init(t, config))
+}
+
+func startInitializedFixture(t *testing.T, cluster *testcluster.Cluster) *fixture {
 	cluster.Executors[1].SetFlag("--backend", testcluster.Copy)
 	cluster.StartAll()
 	return &fixture{Cluster: cluster, t: t, api: cluster.Executors[0].Client, random: rand.NewChaCha8([32]byte{})}

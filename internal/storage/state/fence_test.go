@@ -70,6 +70,32 @@ func TestPurgesSinceTheNextFenceAreListedAgain(t *testing.T) {
 	}
 }
 
+func TestPurgeBetweenTwoFencesIsListedAtVersion2(t *testing.T) {
+	c := newClusterAtVersion2(t)
+	listPurges := func(request *pb.ListPurgesRequest) []*pb.PurgeRecord {
+		response, err := c.GetView().ListPurges(request)
+		require.NoError(t, err)
+		require.False(t, response.IsIncomplete)
+		return response.Purges
+	}
+	for _, name := range []string{"unrecorded", "recorded"} {
+		c.Create(name)
+		finishPurge(t, c, name, 0)
+	}
+	erased := listPurges(&pb.ListPurgesRequest{})
+	applyFence(t, c)
+	c.Create("between")
+	finishPurge(t, c, "between", 0)
+	applyFence(t, c)
+	lost := listPurges(&pb.ListPurgesRequest{})[2]
+	lost.FinishClock++ // The lost log had another purge at the same index.
+	listed := &pb.ListedPurges{AfterIndex: erased[0].FinishIndex, Purges: []*pb.PurgeRecord{erased[1], lost}}
+	purges := listPurges(&pb.ListPurgesRequest{AfterIndex: lost.FinishIndex, FenceIndex: new(uint64(0)), Listed: listed})
+	require.Len(t, purges, 1)
+	require.Equal(t, "between", purges[0].Name)
+	require.NotZero(t, purges[0].FenceIndex)
+}
+
 func TestWatchEndsAfterARestoreLowersTheFenceIndex(t *testing.T) {
 	c := statetest.New(t)
 	c.Create("w", "a=1")

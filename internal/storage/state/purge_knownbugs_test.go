@@ -43,27 +43,6 @@ func TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded(t *testing.T) {
 	})
 }
 
-func TestPurgeBetweenTwoFencesIsNotListedAtVersion2(t *testing.T) {
-	c := newClusterAtVersion2(t)
-	c.Create("w")
-	applyFence(t, c)
-	finishPurge(t, c, "w", 0)
-	listPurges := func() []*pb.PurgeRecord {
-		response, err := c.GetView().ListPurges(&pb.ListPurgesRequest{AfterIndex: c.GetIndex() + 100, FenceIndex: new(uint64(0))})
-		require.NoError(t, err)
-		require.False(t, response.IsIncomplete)
-		return response.Purges
-	}
-	require.Len(t, listPurges(), 1)
-	applyFence(t, c)
-	expectedfailure.Run(t, "purge-between-two-overrides-is-skipped", `^the list omits the purge`, func() error {
-		if len(listPurges()) == 0 {
-			return errors.New("the list omits the purge that followed the first fence")
-		}
-		return nil
-	})
-}
-
 func TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2(t *testing.T) {
 	c := newClusterAtVersion2(t)
 	createDeepFork(c)

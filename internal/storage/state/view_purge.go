@@ -382,7 +382,7 @@ func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesRespon
 	for suffix := range v.scan(makeKey(tablePurgeOrder), encodeNumber(afterIndex+1)) {
 		record := v.getPurge(suffix[8:])
 		record.Copies, record.BaseIds, record.PurgedSourceIds = nil, nil, nil
-		if record.FinishIndex > global.FenceIndex { // Version 2 does not record it.
+		if record.FinishIndex > global.FenceIndex || isFenced && isMissedPurge(request, record) { // Version 2 does not record it.
 			record.FenceIndex = global.FenceIndex
 		}
 		// Erasing again could drop the last copy of a file from a cache.
@@ -395,6 +395,15 @@ func (v *View) ListPurges(request *pb.ListPurgesRequest) (_ *pb.ListPurgesRespon
 		}
 	}
 	return response, nil
+}
+
+// isMissedPurge reports whether the sender of request has passed the finish_index of record without receiving it, which it can only do in a lost log.
+func isMissedPurge(request *pb.ListPurgesRequest, record *pb.PurgeRecord) bool {
+	isSamePurge := func(other *pb.PurgeRecord) bool {
+		return other.GetFinishIndex() == record.FinishIndex && other.GetFinishClock() == record.FinishClock
+	}
+	listed := request.GetListed()
+	return listed != nil && listed.AfterIndex < record.FinishIndex && record.FinishIndex <= request.AfterIndex && !slices.ContainsFunc(listed.Purges, isSamePurge)
 }
 
 // ListPurgedKeyRanges returns the ranges of the database in which deleted values of these purges can be.
