@@ -47,6 +47,7 @@ type eraser struct {
 	listedIndex, savedIndex uint64
 	listed                  *listedPurges
 	tasks                   []*erasureTask
+	namesPrunedTime         time.Time
 }
 
 type erasureTask struct {
@@ -83,6 +84,9 @@ func (e *eraser) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(purgePollInterval/2 + rand.N(purgePollInterval)):
+		}
+		if err := e.pruneCachedNames(); err != nil {
+			slog.Warn("cannot prune the names of cached workspaces", "error", err)
 		}
 		if !e.storage.IsActive(format.StateVersion2) {
 			continue
@@ -124,10 +128,16 @@ func (e *eraser) addTasks(ctx context.Context) error {
 			return err
 		}
 	}
+	lostErasures := make([][]*cache.Erasure, len(response.GetPurges()))
+	for index, record := range response.GetPurges() {
+		if lostErasures[index], err = e.newLostWorkspaceErasures(ctx, record, fenceIndex); err != nil {
+			return err
+		}
+	}
 	if response.GetIsIncomplete() {
 		e.addTask(0, fenceIndex, e.fetcher.NewFullErasure(), endedPaths, kept)
 	}
-	for _, record := range response.GetPurges() {
+	for index, record := range response.GetPurges() {
 		var workspaceID, rootID id.Workspace
 		copy(workspaceID[:], record.GetWorkspaceId())
 		copy(rootID[:], record.GetRootId())
@@ -135,7 +145,7 @@ func (e *eraser) addTasks(ctx context.Context) error {
 		if record.GetBeforeGeneration() > 1 {
 			erasures = e.fetcher.NewErasures(workspaceID, rootID, manifest.Generation(record.GetBeforeGeneration()))
 		}
-		e.addTask(record.GetFinishIndex(), record.GetFenceIndex(), erasures, endedPaths, kept)
+		e.addTask(record.GetFinishIndex(), record.GetFenceIndex(), append(erasures, lostErasures[index]...), endedPaths, kept)
 	}
 	e.listed.addResponse(e.listedIndex, response, e.storage.IsActive(format.StateVersion3))
 	e.listedIndex, e.fenceIndex = response.GetLastIndex(), fenceIndex

@@ -144,6 +144,7 @@ func (s *service) openPin(ctx context.Context, open *pb.OpenMount) (*pin, error)
 			p.request.CatchUp, p.request.CatchUpFrom = response.GetCatchUp(), manifest.Generation(proposal.GetCachedGeneration())
 			p.request.DigestKey, p.request.KeyedDigest = manifest.ParseDigestKey(p.result.GetDigestKey()), p.result.GetGeneration().GetKeyedDigest()
 			p.request.TotalBytes, p.request.EntryCount = p.result.GetGeneration().GetTotalBytes(), p.result.GetGeneration().GetEntryCount()
+			s.writer.RecordCachedName(p.result.GetWorkspace())
 			s.workspaceIDs.Add(open.GetWorkspace(), p.request.WorkspaceID)
 			s.session.ObserveLeaseTTL(time.Duration(p.result.GetLeaseTtlNs()))
 			return p, nil

@@ -50,7 +50,11 @@ func (s *service) Purge(ctx context.Context, request *pb.PurgeRequest) (*pb.Purg
 		return nil, err
 	}
 	plan, err := writeback.Read(ctx, s.writer, storageAPI.PlanPurge, request)
-	if err != nil {
+	if request.GetDelete() && apierror.HasCode(err, apierror.NotFound) && s.storage.GetFenceIndex() > 0 {
+		return nil, apierror.New(apierror.NotFound,
+			"%s; if storage has lost its creation, create an empty workspace of that name and purge it, which also erases the lost one from executors' caches",
+			apierror.From(err).Message)
+	} else if err != nil {
 		return nil, err
 	}
 	if plan.GetOperation() != nil {

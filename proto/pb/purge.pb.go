@@ -962,6 +962,85 @@ func (x *ErasureProgress) GetFenceIndex() uint64 {
 	return 0
 }
 
+// An executor's record of a workspace whose content it may have cached.
+type CachedName struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	WorkspaceId []byte                 `protobuf:"bytes,2,opt,name=workspace_id,json=workspaceId,proto3" json:"workspace_id,omitempty"`
+	// As in WorkspaceInfo.
+	RootId []byte `protobuf:"bytes,3,opt,name=root_id,json=rootId,proto3" json:"root_id,omitempty"`
+	// The GlobalRecord.fence_index that the executor knew at recorded_ns.
+	FenceIndex    uint64 `protobuf:"varint,4,opt,name=fence_index,json=fenceIndex,proto3" json:"fence_index,omitempty"`
+	RecordedNs    int64  `protobuf:"varint,5,opt,name=recorded_ns,json=recordedNs,proto3" json:"recorded_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedName) Reset() {
+	*x = CachedName{}
+	mi := &file_purge_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedName) ProtoMessage() {}
+
+func (x *CachedName) ProtoReflect() protoreflect.Message {
+	mi := &file_purge_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedName.ProtoReflect.Descriptor instead.
+func (*CachedName) Descriptor() ([]byte, []int) {
+	return file_purge_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CachedName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CachedName) GetWorkspaceId() []byte {
+	if x != nil {
+		return x.WorkspaceId
+	}
+	return nil
+}
+
+func (x *CachedName) GetRootId() []byte {
+	if x != nil {
+		return x.RootId
+	}
+	return nil
+}
+
+func (x *CachedName) GetFenceIndex() uint64 {
+	if x != nil {
+		return x.FenceIndex
+	}
+	return 0
+}
+
+func (x *CachedName) GetRecordedNs() int64 {
+	if x != nil {
+		return x.RecordedNs
+	}
+	return 0
+}
+
 var File_purge_proto protoreflect.FileDescriptor
 
 const file_purge_proto_rawDesc = "" +
@@ -1039,7 +1118,16 @@ const file_purge_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12'\n" +
 	"\x0fpending_indexes\x18\x02 \x03(\x04R\x0ependingIndexes\x12\x1f\n" +
 	"\vfence_index\x18\x03 \x01(\x04R\n" +
-	"fenceIndexB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
+	"fenceIndex\"\x9e\x01\n" +
+	"\n" +
+	"CachedName\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fworkspace_id\x18\x02 \x01(\fR\vworkspaceId\x12\x17\n" +
+	"\aroot_id\x18\x03 \x01(\fR\x06rootId\x12\x1f\n" +
+	"\vfence_index\x18\x04 \x01(\x04R\n" +
+	"fenceIndex\x12\x1f\n" +
+	"\vrecorded_ns\x18\x05 \x01(\x03R\n" +
+	"recordedNsB&Z$github.com/quillfern/snapws/proto/pbb\x06proto3"
 
 var (
 	file_purge_proto_rawDescOnce sync.Once
@@ -1053,7 +1141,7 @@ func file_purge_proto_rawDescGZIP() []byte {
 	return file_purge_proto_rawDescData
 }
 
-var file_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_purge_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_purge_proto_goTypes = []any{
 	(*PurgeRequest)(nil),              // 0: snapws.v1.PurgeRequest
 	(*PurgeResponse)(nil),             // 1: snapws.v1.PurgeResponse
@@ -1070,6 +1158,7 @@ var file_purge_proto_goTypes = []any{
 	(*ListedPurges)(nil),              // 12: snapws.v1.ListedPurges
 	(*ListPurgesResponse)(nil),        // 13: snapws.v1.ListPurgesResponse
 	(*ErasureProgress)(nil),           // 14: snapws.v1.ErasureProgress
+	(*CachedName)(nil),                // 15: snapws.v1.CachedName
 }
 var file_purge_proto_depIdxs = []int32{
 	2,  // 0: snapws.v1.PurgeResponse.remaining:type_name -> snapws.v1.ContentHolder
@@ -1100,7 +1189,7 @@ func file_purge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_purge_proto_rawDesc), len(file_purge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

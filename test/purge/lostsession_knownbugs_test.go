@@ -38,4 +38,6 @@ func TestPurgeOmitsAnExecutorWhoseSessionWasLost(t *testing.T) {
 		}
 		return nil
 	})
+	executors[1].Restart()
+	testcluster.WaitUntil(t, "the returned executor has erased the content", func() bool { return len(findMarkers(t, executors[1:], marker)) == 0 })
 }

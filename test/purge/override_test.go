@@ -3,6 +3,7 @@ package purge
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -149,4 +150,55 @@ func TestExecutorErasesAPurgeBetweenTwoOverridesAtVersion2(t *testing.T) {
 	second.Restart()
 	f.waitForRemaining(nil, "delete", "ws", "--purge")
 	require.Empty(t, findMarkers(t, []*node{survivor, first, second}, marker))
+}
+
+func TestPurgeErasesALostWorkspaceOfTheSameName(t *testing.T) {
+	f := startFixture(t, testcluster.Config{})
+	ctx, first, second := t.Context(), f.Executors[0], f.Executors[1]
+	f.Create("root", "")
+	f.Create("parent", "")
+	f.stopSurvivor()
+	markers, files := map[string]string{}, map[string]map[string]string{}
+	names := []string{"mounted", "imported", "fork", "saved"}
+	for _, name := range append(slices.Clone(names), "unrelated") {
+		marker, content := f.newSecret()
+		markers[name], files[name] = marker, map[string]string{"secret": content}
+	}
+	_, err := f.api.Fork(ctx, "root", "fork", client.ForkOptions{})
+	require.NoError(t, err)
+	f.Create("mounted", "")
+	f.Create("unrelated", "")
+	for _, name := range []string{"mounted", "fork", "unrelated"} {
+		f.commitFiles(first, name, "", files[name])
+		f.requireFiles(second, name, files[name])
+	}
+	// An executor caches what it uploads in packs, and neither of these workspaces is ever mounted.
+	source, mount := f.NewDirectory(), f.Mount(first, "parent", client.MountOptions{})
+	for name, directory := range map[string]string{"imported": source, "saved": mount.Path} {
+		f.writeFiles(directory, map[string]string{"secret": files[name]["secret"] + f.newRandomText(1<<20)})
+	}
+	f.Create("imported", source)
+	output, exitCode := f.RunCLI(first, "commit", mount.Path, "--to-fork=saved")
+	require.Zero(t, exitCode, output)
+	f.unmount(first, mount)
+	second.Stop()
+	f.DeclareLost()
+
+	testcluster.WaitUntil(t, "the error names the next step", func() bool {
+		output, _ := f.RunCLI(first, "delete", "mounted", "--purge", "--json")
+		return strings.Contains(output, "not_found") && strings.Contains(output, "create an empty workspace of that name")
+	})
+	for _, name := range names {
+		requireFound(t, findMarkers(t, f.Executors, markers[name])[markers[name]], "/cache/")
+		f.Create(name, "")
+		f.runPurge("delete", name, "--purge")
+	}
+	f.waitForRemaining([]string{"executor executor-1"}, "delete", "mounted", "--purge")
+	second.Restart()
+	for _, name := range names {
+		f.waitForRemaining(nil, "delete", name, "--purge")
+		require.Empty(t, findMarkers(t, []*node{f.Storage[0], first, second}, markers[name]), name)
+	}
+	// After a loss, a cache may have the last copy of a file.
+	requireFound(t, findMarkers(t, []*node{second}, markers["unrelated"])[markers["unrelated"]], "segment")
 }

@@ -47,6 +47,13 @@ func (c *Client) QueryFenceIndex(ctx context.Context) (*uint64, error) {
 	return new(status.GetFenceIndex()), nil
 }
 
+// GetFenceIndex returns the GlobalRecord.fence_index that the client has last adopted, which may be stale.
+func (c *Client) GetFenceIndex() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.fenceIndex
+}
+
 // readChanges joins the pages of a generation that exceeds one.
 func (c *Client) readChanges(ctx context.Context, request *pb.PollChangesRequest) ([]*pb.GenerationChanges, error) {
 	var earlier []*pb.PathChange

@@ -16,6 +16,11 @@ func (f *Fetcher) NewErasures(workspaceID, rootID id.Workspace, end manifest.Gen
 	return erasures
 }
 
+// MayHaveContent reports whether the cache has a Workspace that NewErasures covers.
+func (f *Fetcher) MayHaveContent(workspaceID, rootID id.Workspace) bool {
+	return f.cache.HasWorkspace(workspaceID) || f.cache.HasWorkspace(rootID)
+}
+
 // NewFullErasure is cache.Cache.NewFullErasure.
 func (f *Fetcher) NewFullErasure() []*cache.Erasure { return f.cache.NewFullErasure() }
 

@@ -42,6 +42,8 @@ const (
 	claimPrefix = "r"
 	// The key of a tombstone continues with its time and its mount's ID.
 	tombstonePrefix = 't'
+	// The key of a cached name continues with the name, a zero byte and the workspace's ID.
+	cachedNamePrefix = "n"
 
 	tagRecord      = 'a'
 	tagCommitState = 'c'

@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -118,6 +119,8 @@ func (l *CommitState) publishDifference(
 		u.owner = l.workspaceID.Bytes()
 		u.sharing, sharing = sharing, nil
 		u.parent, create.WorkspaceId = l.record, u.workspaceID.Bytes()
+		rootID, _ := id.FromBytes[id.Workspace](l.record.GetWorkspace().GetRootId()) // It is zero unless the parent is a fork.
+		l.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: create.WorkspaceId, RootId: cmp.Or(rootID, l.workspaceID).Bytes()})
 		for before, after := range manifest.Diff(l.base.Tree(), tree) {
 			u.addSource(generation, before)
 			u.expectedBytes += after.Size
@@ -167,6 +170,7 @@ func (w *Writer) publishTree(
 	_, err := retryExpired(func() (isPending bool, err error) {
 		u := w.newUploader(id.New[id.Workspace](), nil)
 		u.owner = []byte(create.GetName())
+		w.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: u.workspaceID.Bytes()})
 		u.sharing, sharing = sharing, nil
 		create.WorkspaceId, u.expectedBytes = u.workspaceID.Bytes(), tree.TotalBytes()
 		if create.Payload, err = u.buildPayload(ctx, writes, read); err == nil {
