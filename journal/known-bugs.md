@@ -119,7 +119,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 - **Trigger:** `delete --purge` at format version 2 lists a fork that copied the workspace, or any purge at that version lists a fork of release 1e12859. That fork is forked, and the new copy is deleted and expires. `remaining` is empty, and executors' caches can still have the content.
 - **Cause:** Version 2 records no `purged_source_ids`, so the copy's expiry starts no erasure (Q4, Q5).
-- **Suggested fix:** Plan such a purge again at its first repeat after the upgrade. No fix was tried.
+- **Why no fix:** A repeat starts `purge --before` again, which erases its own root. No log entry can do so for a workspace that is gone.
 - **Test:** `TestLateCopyIsNotErasedAfterAPurgeAtVersion2` in `internal/storage/state`, as an expected failure.
 
 ### [A purge cannot reach a workspace long after its retention has ended](bugs/expired-workspace-cannot-be-purged.md)
@@ -129,26 +129,12 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A permanent tombstone would grow the state with every fork that has a TTL. For the other workspaces, a tombstone cannot name the forks that have the content.
 - **Test:** `TestWorkspaceCannotBePurgedAfterItsTombstoneHasEnded` in `internal/storage/state`, as an expected failure.
 
-### [A purge cannot reach a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md)
-
-- **Trigger:** `declare-lost` loses a workspace's creation. `delete WS --purge` is `not_found`, and executors' caches can still have the content.
-- **Cause:** Storage has no record of the ID by which executors know the content (Q4).
-- **Why no fix:** Erasing every unknown workspace at a fence could erase the last copy of a file. A purge by a name that executors have cached was not tried.
-- **Test:** `TestWorkspaceWhoseCreationWasLostCannotBePurged` in `test/purge`, as an expected failure.
-
 ### [After `declare-lost`, a purge omits a stopped executor](bugs/purge-omits-an-executor-of-a-lost-session.md)
 
 - **Trigger:** An executor's first session is in the lost part of the log, and it is stopped during a purge. `remaining` is empty, and its cache has the content.
 - **Cause:** `ListContentHolders` lists session records, and storage has lost that one (Q4, Q5).
-- **Suggested fix:** Report that executors may be unknown after a loss. No fix was tried.
+- **Why no fix:** The survivors' state is the same as if that executor had never started. The bug's file has the argument.
 - **Test:** `TestPurgeOmitsAnExecutorWhoseSessionWasLost` in `test/purge`, as an expected failure.
-
-### [An executor skips a purge that came between two losses](bugs/purge-between-two-overrides-is-skipped.md)
-
-- **Trigger:** An executor is down during two runs of `declare-lost`. The first loses a purge that it had seen, and another purge finishes between them at format version 2. Its cache keeps that content, and `remaining` does not name it.
-- **Cause:** Version 2 records no fence index with a purge, so it looks like one from before both losses (Q4, Q5).
-- **Suggested fix:** Let the executor record which purges it has erased. No fix was tried.
-- **Test:** `TestPurgeBetweenTwoFencesIsNotListedAtVersion2` in `internal/storage/state`, as an expected failure.
 
 ### [A compaction stores purged content after its erasure](bugs/compaction-stores-purged-content.md)
 
@@ -332,6 +318,8 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
+- An executor still [skips a purge of version 2 between two losses](bugs/purge-between-two-overrides-is-skipped.md) if it ran an earlier release when it went down, or such a storage node answers it first.
+- The purge of [a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md) is `not_found` until its name is created again. It misses content that an earlier release cached, or whose name the executor could not record or has pruned.
 - An expired copy that only a checkpoint or a fork under removal keeps when its source is purged [gets no later erasure](bugs/hidden-copy-was-not-erased.md). Neither can be forked.
 - A commit that deletes thousands of large files beside dozens of near-equal excluded ones [can take minutes](bugs/similarity-search-outlasted-a-commit.md).
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
