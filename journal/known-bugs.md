@@ -308,6 +308,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
+- A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, and until its executor has had a response from the recovered cluster.
 - A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.

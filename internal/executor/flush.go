@@ -37,6 +37,9 @@ func (i *instance) confirmUnchanged(ctx context.Context) error {
 	if err := checkCallerHasNoOtherFiles(ctx, string(i.record.GetDirectory())); err != nil {
 		return err
 	}
+	if err := i.commitState.CheckNoLostCommit(ctx); err != nil {
+		return err
+	}
 	if i.record.GetBackend() != copyBackend || i.record.GetReadOnly() {
 		return nil
 	}

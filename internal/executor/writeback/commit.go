@@ -288,6 +288,9 @@ func (c *commit) newResponse(p *proposal) *pb.CommitResponse {
 func (c *commit) finishUnchanged(ctx context.Context, p *proposal) (*pb.CommitResponse, error) {
 	key, response := c.request.GetRequestKey(), c.newResponse(p)
 	if key != "" && !c.record.GetReadOnly() {
+		if err := c.CheckNoLostCommit(ctx); err != nil { // A repeat would get the recorded success.
+			return nil, err
+		}
 		earlier, err := c.claimRequestKey(ctx, c.request, response.GetGeneration())
 		if err != nil {
 			return nil, c.explainRefusal(err)

@@ -29,6 +29,19 @@ type RebasePlan struct {
 // so it also works after the mount's base was collected.
 func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest, capture *snapshot.Capture, next *CommitState) (plan *RebasePlan, err error) {
 	head := next.base
+	choices, err := parseChoices(request)
+	if err != nil {
+		return nil, err
+	}
+	lostPaths, err := l.listLostPaths(ctx, head.Tree())
+	if err != nil {
+		return nil, err
+	}
+	getChoice := (&merger{choices: choices}).getChoice
+	if keptPaths := slices.DeleteFunc(slices.Clone(lostPaths), func(path string) bool { return getChoice(path) != ours }); len(keptPaths) > 0 {
+		defer func(original manifest.Tree) { l.savedTree = original }(l.savedTree)
+		l.savedTree = revertSavedPaths(l.savedTree, head.Tree(), keptPaths)
+	}
 	capture = new(*capture) // The caller's keeps the indexes that the mount has.
 	changes, skipped, err := l.findChanges(ctx, capture)
 	if err != nil {
@@ -53,14 +66,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	m := contents.newMerger(request.GetMerge(), head.Tree(), func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		return readFile(entry, func(index int) ([]byte, error) { return head.ReadChunk(ctx, entry.GetChunk(index), nil) })
 	})
-	for choice, paths := range map[side][][]byte{ours: request.GetOurs(), theirs: request.GetTheirs()} {
-		for _, path := range paths {
-			if other := m.choices[string(path)]; other != neither && other != choice {
-				return nil, apierror.New(apierror.InvalidArgument, "path %q is given for both --ours and --theirs", path)
-			}
-			m.choices[string(path)] = choice
-		}
-	}
+	m.choices = choices
 	if err := l.recoverChangeSets(ctx, changes); err != nil {
 		return nil, err
 	}
@@ -91,6 +97,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	m.undoDroppedMoves(omittedMoves)
+	for _, path := range slices.DeleteFunc(lostPaths, isDecided) {
+		m.unresolved[path] = reasonLostCommit
+	}
 	if len(m.unresolved) > 0 {
 		advice := ""
 		if request.GetMerge() == pb.MergeMode_MERGE_MODE_NONE {
@@ -109,4 +118,17 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		}
 	}
 	return plan, nil
+}
+
+func parseChoices(request *pb.RebaseRequest) (map[string]side, error) {
+	choices := map[string]side{}
+	for choice, paths := range map[side][][]byte{ours: request.GetOurs(), theirs: request.GetTheirs()} {
+		for _, path := range paths {
+			if other := choices[string(path)]; other != neither && other != choice {
+				return nil, apierror.New(apierror.InvalidArgument, "path %q is given for both --ours and --theirs", path)
+			}
+			choices[string(path)] = choice
+		}
+	}
+	return choices, nil
 }

@@ -1,0 +1,92 @@
+package writeback
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/proto/pb/pbconnect"
+)
+
+// After declare-lost or a restore, storage can lack commits that savedTree includes, so the mount has the only copy of their files.
+// A loss ends the mount's pin. A commit that was collected since, or inherited from a checkpoint, cannot be told from a lost one and counts as lost.
+
+const reasonLostCommit = "storage recovered from a loss, and may lack this mount's commit of the path: --ours keeps the mount's version"
+
+// findLastStoredCommit returns the generation after which storage has no commit of the mount. That is its last commit unless one is lost.
+func (l *CommitState) findLastStoredCommit(ctx context.Context) (uint64, error) {
+	low, high := l.record.GetGeneration(), l.state.GetLastGeneration()
+	if high <= low || !l.storage.MayHaveLostChunks() {
+		return high, nil
+	}
+	if isActive, err := l.storage.QueryActive(ctx, format.StateVersion2); !isActive {
+		return high, err
+	}
+	_, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadHead, &pb.ReadHeadRequest{MountId: l.mountID.Bytes()})
+	if !apierror.HasCode(err, apierror.BaseExpired) {
+		return high, err
+	}
+	for low < high {
+		middle := low + (high-low)/2
+		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, &pb.FindCommittedChangesRequest{
+			WorkspaceId: l.workspaceID.Bytes(), MountId: l.mountID.Bytes(), LastGeneration: middle,
+		})
+		if err != nil && !apierror.HasCode(err, apierror.NotFound) { // The workspace can be lost too.
+			return 0, err
+		}
+		if response.GetHasLaterCommit() {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, nil
+}
+
+// CheckNoLostCommit fails if storage has lost a commit of the mount. It asks storage only in a cluster that has recovered from a loss.
+func (l *CommitState) CheckNoLostCommit(ctx context.Context) error {
+	lastStored, err := l.findLastStoredCommit(ctx)
+	if err != nil || lastStored == l.state.GetLastGeneration() {
+		return err
+	}
+	return apierror.New(apierror.BaseExpired, "storage recovered from a loss, and has no record of the commit that %q made as generation %d. "+
+		"Its files are still in the mount: run `snapws rebase` and commit again, save them with `snapws commit --to-fork NAME`, or unmount with --discard",
+		l.record.GetDirectory(), l.state.GetLastGeneration())
+}
+
+// listLostPaths returns, in path order, the paths that a lost commit may have saved, and that have other content in head.
+func (l *CommitState) listLostPaths(ctx context.Context, head manifest.Tree) ([]string, error) {
+	lastStored, err := l.findLastStoredCommit(ctx)
+	if err != nil || lastStored == l.state.GetLastGeneration() {
+		return nil, err
+	}
+	return slices.DeleteFunc(sortKeys(l.saved), func(path string) bool {
+		saved := l.saved[path] // A diverged path does not record the generation of its commit.
+		return !saved.diverged && uint64(saved.baseGeneration) <= lastStored || l.savedTree.Get(path).HasSameContent(head.Get(path))
+	}), nil
+}
+
+// revertSavedPaths returns saved with the entries of head at the sorted paths, so that the mount's versions are changes again.
+// Every entry of the result has a directory as its parent.
+func revertSavedPaths(saved, head manifest.Tree, paths []string) manifest.Tree {
+	isReverted := map[string]bool{}
+	for _, path := range slices.Backward(paths) {
+		isReverted[path] = true
+		if saved.Get(path).Kind == manifest.Directory && head.Get(path).Kind != manifest.Directory {
+			for child := range saved.Children(path) {
+				if !isReverted[child.Path] {
+					delete(isReverted, path)
+				}
+			}
+		}
+		for ancestor := range manifest.Ancestors(path) {
+			if ancestor != "" && head.Get(path).Exists() && saved.Get(ancestor).Kind != manifest.Directory {
+				isReverted[ancestor] = true
+			}
+		}
+	}
+	return saved.Apply(slices.Collect(convertAll(slices.Values(sortKeys(isReverted)), head.Get)))
+}
