@@ -248,13 +248,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A real move leaves the same evidence, and must be saved.
 - **Test:** `TestRebuiltOutputConflictsAsAMove` in `test/writeback`, as expected failures.
 
-### [A stopped executor's process stays](bugs/commands-outlast-their-bounds.md)
-
-- **Trigger:** An import reads a stalled FUSE source, and the executor gets SIGTERM (A20).
-- **Cause:** The kernel keeps a thread until FUSE answers it.
-- **Suggested fix:** Read sources in a child process.
-- **Test:** `TestStalledImportKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
-
 ### [A command ends after its `--timeout`](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** The executor is paused or slow during the clean-up of `commit`, `mount` or `run`, or a run's `CMD` ignores SIGTERM (A6).
@@ -324,6 +317,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An expired copy that only a checkpoint or a fork under removal keeps when its source is purged [gets no later erasure](bugs/hidden-copy-was-not-erased.md). Neither can be forked.
 - A commit that deletes thousands of large files beside dozens of near-equal excluded ones [can take minutes](bugs/similarity-search-outlasted-a-commit.md).
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
+- A stalled import [keeps a stopped executor](bugs/stalled-import-kept-a-stopped-executor.md) if its FUSE source is mounted during the import, as by an automount, or is a layer of an overlay.
 - A `KeyboardInterrupt` in the instructions that return from Python's `mount` or call `__enter__` or `__exit__`, or a second one during the clean-up, [leaves a mount](bugs/keyboard-interrupt-leaves-a-mount.md) that it does not name.
 - A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/runner"
+	"github.com/quillfern/snapws/internal/executor/snapshot"
 )
 
 // app holds the global flags and the output state of one invocation.
@@ -32,6 +33,7 @@ type app struct {
 // Main runs the command in os.Args, and returns its exit code.
 func Main() int {
 	runner.RunHelper()
+	snapshot.RunSourceChild()
 	a := &app{stdout: boundedOutput{file: os.Stdout}, stderr: boundedOutput{file: os.Stderr}}
 	// Installing signal handlers starts three threads, which takes as long as building the commands.
 	signalContext := make(chan context.Context)

@@ -17,11 +17,8 @@
     After a deadline, all clean-up calls now share 1 s, and each later one gets 0.2 s to be sent (`TestCleanupCallsShareOneGracePeriod`, `test_timeout_bounds_the_acknowledgement`). That commit now takes 1.5 s.
   - A resumed executor kept the mounts of runs that had left their unmounts in its socket, because Connect does not call the handler for a caller that has gone, and a discarding unmount ended with its caller.
     It now completes `CancelMount`, the acknowledgement of a result, and a run's `Unmount` (`TestResumedExecutorCompletesTheCleanupOfRuns`).
+  - A stalled import [kept a stopped executor](stalled-import-kept-a-stopped-executor.md).
 - **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off.
   A clean-up that needs over 1 s after the deadline gives exit 76 in place of 75, or a `kept_path` that the executor then removes. An executor of an earlier release can keep that mount. Not measured.
-- **Open:**
-  - An import from a stalled FUSE source keeps a stopped executor's process, because the kernel waits for that source (`TestStalledImportKeepsAStoppedExecutor`).
-    Only another process can wait in its place. The path walk, which consults the mount table, the scan and every read would have to move there. That was not tried.
-  - The clean-up still follows the deadline (`TestCleanupOutlastsTheDeadline`), as do the 5 s between a run's SIGTERM and SIGKILL. Taking that time from the timeout would fail runs that end just within theirs.
-
-  Both tests are in `test/knownbugs`, as expected failures.
+- **Open:** The clean-up still follows the deadline, as do the 5 s between a run's SIGTERM and SIGKILL. Taking that time from the timeout would fail runs that end just within theirs.
+  `TestCleanupOutlastsTheDeadline` in `test/knownbugs` shows the first, as an expected failure.

@@ -5,5 +5,5 @@
 - **Cause.** Imports and mounts shared one limit on captures, which was held across system calls that no context ends. The shutdown waited for those calls.
 - **Fix.** `snapshot.SourceReader` has limits of its own, and a call whose context ends abandons its scan or read.
 - **Cost** (not measured). An import copies each chunk once more. While 32 abandoned scans wait, further imports are `busy`.
-- **Not covered.** The kernel keeps a stopped executor's process while a FUSE server holds one of its requests.
+- **Later.** The kernel still [kept a stopped executor's process](stalled-import-kept-a-stopped-executor.md) while a FUSE server held one of its requests.
 - **Test.** `TestCancelledImportsOfAStalledSourceBlockNothing`.

@@ -40,13 +40,19 @@ func addFile(parent *fs.Inode, name, content string, identity fs.StableAttr) {
 // mountSource serves the tree that populate builds from this process, until the test ends. It needs privilege.
 func (f *fixture) mountSource(populate func(root *fs.Inode)) string {
 	f.t.Helper()
-	directory, root := f.NewDirectory(), &sourceDirectory{}
+	root := &sourceDirectory{}
+	return f.mountFUSE(f.NewDirectory(), root, func(context.Context) { populate(&root.Inode) })
+}
+
+// mountFUSE is mountSource for any root, and returns directory. onAdd may be nil.
+func (f *fixture) mountFUSE(directory string, root fs.InodeEmbedder, onAdd func(context.Context)) string {
+	f.t.Helper()
 	// fs.Mount opens a file of the mount. A child that inherited it would wait in exec for this process, which waits for that exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	server, err := fs.Mount(directory, root, &fs.Options{
 		MountOptions: fuse.MountOptions{DirectMountStrict: true, Logger: log.New(io.Discard, "", 0)},
-		OnAdd:        func(context.Context) { populate(&root.Inode) },
+		OnAdd:        onAdd,
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() {

@@ -1,7 +1,6 @@
 package knownbugs
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,56 +12,47 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestStalledImportKeepsAStoppedExecutor(t *testing.T) {
-	const exitTimeout = 2 * time.Second
+func TestExecutorExitsWhileImportsAreStalled(t *testing.T) {
 	testcluster.RequirePrivilege(t)
 	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	var isStalled atomic.Bool
+	var stalledCount atomic.Int32
 	stall, endStall := context.WithCancel(t.Context())
-	source := f.mountSource(func(root *fs.Inode) {
-		addDirectory(root, "stalled", func() syscall.Errno {
-			isStalled.Store(true)
+	defer endStall()
+	parent, link, root := f.NewDirectory(), f.NewPath(), &sourceDirectory{}
+	source := filepath.Join(parent, "mount point")
+	require.NoError(t, errors.Join(os.Mkdir(source, 0o755), os.Symlink(source, link)))
+	f.mountFUSE(source, root, func(context.Context) {
+		addDirectory(&root.Inode, "stalled", func() syscall.Errno {
+			stalledCount.Add(1)
 			<-stall.Done()
 			return syscall.EIO
 		})
 	})
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	defer endStall()
-	ctx, cancelImport := context.WithCancel(t.Context())
-	defer cancelImport()
-	tasks.Go(func() {
-		_, err := f.client.Create(ctx, "ws", client.CreateOptions{From: filepath.Join(source, "stalled")})
-		assert.Error(t, err)
-	})
-	testcluster.WaitUntil(t, "the import is stalled", isStalled.Load)
-	cancelImport()
-	tasks.Wait()
-	exited := make(chan struct{})
-	tasks.Go(func() {
-		defer close(exited)
-		f.executor.Stop()
-	})
-	testcluster.WaitUntil(t, "the executor has shut down", func() bool {
-		log, err := os.ReadFile(f.executor.LogFile)
-		return err == nil && bytes.Contains(log, []byte("msg=stopped"))
-	})
-	expectedfailure.Run(t, "commands-outlast-their-bounds", `^the process stays`, func() error {
-		select {
-		case <-exited:
-			return nil
-		case <-time.After(exitTimeout):
-			return errors.New("the process stays after the executor has shut down")
-		}
-	})
+	var imports sync.WaitGroup
+	defer imports.Wait()
+	ctx, cancelImports := context.WithCancel(t.Context())
+	defer cancelImports()
+	paths := []string{parent, source, link, filepath.Join(source, "stalled")}
+	for index, path := range paths {
+		imports.Go(func() {
+			_, err := f.client.Create(ctx, fmt.Sprint(index), client.CreateOptions{From: path})
+			assert.Error(t, err)
+		})
+	}
+	testcluster.WaitUntil(t, "all imports are stalled", func() bool { return int(stalledCount.Load()) == len(paths) })
+	cancelImports()
+	imports.Wait()
+	f.executor.Stop() // It fails the test unless the process exits.
+	f.executor.Restart()
+	f.Create("ws", "")
 }
 
 func TestCleanupOutlastsTheDeadline(t *testing.T) {

@@ -38,6 +38,8 @@ type Capture struct {
 	spool *spool
 	// read is set instead of directory by NewCapture, and in addition by a SourceReader.
 	read ChunkReader
+	// process is set instead of directory by captureInChild.
+	process *sourceProcess
 	// abandonedReads is set by a SourceReader, whose reads hold it shared.
 	abandonedReads *sync.RWMutex
 	// views maps a path to its directoryView.
@@ -59,6 +61,9 @@ func (c *Capture) ReadChunk(ctx context.Context, entry manifest.Entry, index int
 func (c *Capture) HasLocalData(path string) bool { return c.root.findDescendant(path).hasLocalData() }
 
 func (c *Capture) readScannedChunk(ctx context.Context, entry manifest.Entry, index int, buffer []byte) ([]byte, error) {
+	if c.process != nil {
+		return c.process.readChunk(entry, index)
+	}
 	ref := entry.GetChunk(index)
 	if base := c.scanner.Base; base != nil && !c.HasLocalData(entry.Path) {
 		return base.ReadChunk(ctx, ref, buffer)
@@ -129,16 +134,22 @@ func (s *Scanner) openDeniedPath(directory int, directoryPath, path string, entr
 // Close releases the directory. It may be called more than once.
 func (c *Capture) Close() {
 	if reads := c.abandonedReads; reads == nil {
-		c.directory.Close()
+		c.releaseDirectory()
 	} else if reads.TryLock() {
-		c.directory.Close()
+		c.releaseDirectory()
 		reads.Unlock()
 	} else {
 		go func() {
 			reads.Lock()
 			defer reads.Unlock()
-			c.directory.Close()
+			c.releaseDirectory()
 		}()
 	}
 	c.spool.close()
+}
+
+func (c *Capture) releaseDirectory() {
+	if c.directory.Close(); c.process != nil {
+		c.process.kill()
+	}
 }

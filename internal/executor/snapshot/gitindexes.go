@@ -24,13 +24,19 @@ func GetFileClock() int64 {
 
 // ConvertGitIndex returns the form in which an index of c.Tree is saved. saved is the index that it replaces, or nil.
 func (c *Capture) ConvertGitIndex(ctx context.Context, index manifest.Entry, saved []byte) ([]byte, error) {
-	return gitindex.Source{Tree: c.Tree, ReadChunk: c.ReadChunk}.ConvertToStored(ctx, index, saved, func(path string) (gitindex.Stat, bool) {
-		n := c.root.findDescendant(path)
-		if n == nil || n.isMetacopy {
-			return gitindex.Stat{}, false
-		}
-		return gitindex.Stat{ChangedNanos: n.version.changedNanos, ModifiedNanos: n.version.modifiedNanos, Inode: n.version.inode}, true
-	})
+	return gitindex.Source{Tree: c.Tree, ReadChunk: c.ReadChunk}.ConvertToStored(ctx, index, saved, c.getGitStat)
+}
+
+func (c *Capture) getGitStat(path string) (gitindex.Stat, bool) {
+	if c.process != nil {
+		stat, ok := c.process.gitStats[path]
+		return stat, ok
+	}
+	n := c.root.findDescendant(path)
+	if n == nil || n.isMetacopy {
+		return gitindex.Stat{}, false
+	}
+	return gitindex.Stat{ChangedNanos: n.version.changedNanos, ModifiedNanos: n.version.modifiedNanos, Inode: n.version.inode}, true
 }
 
 // ReplaceFile makes c hold file, whose bytes getContent returns, in place of the captured one. A copy of c is not affected.

@@ -34,6 +34,8 @@ type pathWalker struct {
 	descriptors []int
 	names       []string
 	linkCount   int
+	// stopPaths end the walk with errStopPath, before it accesses them.
+	stopPaths []string
 }
 
 func (w *pathWalker) getPath() string { return "/" + strings.Join(w.names, "/") }
@@ -69,6 +71,9 @@ func (w *pathWalker) walkPath(path string) (missingNames []string, _ error) {
 }
 
 func (w *pathWalker) enterName(name string) (isLink bool, _ error) {
+	if w.stopPaths != nil && slices.Contains(w.stopPaths, filepath.Join(w.getPath(), name)) {
+		return false, errStopPath
+	}
 	const flags = unix.O_PATH | unix.O_NOFOLLOW
 	descriptor, err := openAt(w.getCurrent(), name, flags|unix.O_DIRECTORY, 0) // Only O_DIRECTORY triggers an automount.
 	if errors.Is(err, unix.ENOTDIR) {

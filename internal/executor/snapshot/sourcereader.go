@@ -39,6 +39,9 @@ func (r *SourceReader) CaptureDirectory(ctx context.Context, directory string, c
 	}
 	capture, err := runAbandonable(ctx, directory, func() (*Capture, error) {
 		defer r.scans.Release(1)
+		if caller.reachesFUSE(directory, findMount) {
+			return captureInChild(ctx, directory, caller, findMount)
+		}
 		return CaptureDirectory(ctx, directory, caller, findMount)
 	}, (*Capture).Close)
 	if err != nil {
