@@ -75,8 +75,8 @@ func (m *mount) create(ctx context.Context, spec snapshot.Spec) error {
 		err = replaced.end(ctx, nil, spec.CheckReplaced, func() error { return m.replace(replaced, overlay, directory) })
 	} else {
 		m.record.IsPending = false
-		// Recovery deletes a pending mount. Its record must be durable if it has a checkpoint's changes, or if the run's fsync would not persist it.
-		err = m.attach(spec.Caller, overlay, directory, spec.HasChanges() || !m.isReadOnly && !snapshot.OrdersMetadata(directory))
+		// Recovery deletes a pending mount, so the record must be durable before the mount is acknowledged.
+		err = m.attach(spec.Caller, overlay, directory, true)
 	}
 	return m.closeOverlay(overlay, err)
 }
