@@ -159,10 +159,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
-- **Trigger:** A caller's source or target path leads through a bind mount of a subdirectory of a copy or of another executor's overlay. Or it leads through another executor's mount whose root has no mark: one of an earlier release, a copy without extended attributes, or one whose executor lacks `CAP_SYS_ADMIN` and whose run removed the mark.
-- **Cause:** An executor recognizes a mount by an extended attribute of its root, which such a path does not reach (T4).
-- **Suggested fix:** Resolve bind mounts through the caller's mount table.
-- **Test:** `TestImportFollowsALinkInABindMountOfASubdirectory` in `test/knownbugs`, as an expected failure.
+- **Trigger:** A caller's source or target path leads through another executor's mount whose root has no mark: one of an earlier release, a copy without extended attributes, or one whose executor lacks `CAP_SYS_ADMIN` and whose run removed the mark. Or it leads through a bind mount of a subdirectory of another executor's mount whose root this executor cannot reach.
+- **Cause:** An executor recognizes a mount by an extended attribute of its root, which it cannot read in these cases (T4).
+- **Why no fix:** Nothing else tells another executor's copy from an ordinary directory. No fix was tried for an overlay.
+- **Test:** `TestImportFollowsALinkInAnUnmarkedMount` in `test/knownbugs`, as an expected failure.
 
 ### [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 

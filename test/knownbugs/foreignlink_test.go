@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,17 +16,23 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestImportFollowsALinkInABindMountOfASubdirectory(t *testing.T) {
-	testcluster.RequirePrivilege(t)
-	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy})
-	f.createWorkspace("ws", map[string]string{"build/file": ""})
-	outside, bound, subdirectory := f.NewDirectory(), f.NewDirectory(), filepath.Join(f.mountWorkspace("ws"), "build")
+// The test removes the root's mark, as the run of an executor without CAP_SYS_ADMIN can.
+func TestImportFollowsALinkInAnUnmarkedMount(t *testing.T) {
+	f := startFixture(t, testcluster.Config{Backend: testcluster.Copy, ExecutorCount: 2})
+	f.createWorkspace("ws", nil)
+	outside, root := f.NewDirectory(), f.Mount(f.Executors[1], "ws", client.MountOptions{}).Path
 	f.writeFile(outside, "private", "content")
-	require.NoError(t, os.Symlink(outside, filepath.Join(subdirectory, "output")))
-	require.NoError(t, unix.Mount(subdirectory, bound, "", unix.MS_BIND, ""))
-	defer func() { require.NoError(t, unix.Unmount(bound, unix.MNT_DETACH)) }()
+	require.NoError(t, os.Symlink(outside, filepath.Join(root, "output")))
+	names := make([]byte, 4096)
+	length, err := unix.Listxattr(root, names)
+	require.NoError(t, err)
+	for name := range strings.SplitSeq(string(names[:length]), "\x00") {
+		if strings.Contains(name, ".snapws-root.") {
+			require.NoError(t, unix.Removexattr(root, name))
+		}
+	}
 	expectedfailure.Run(t, "link-in-another-executors-mount", `^the import followed the link`, func() error {
-		if _, err := f.client.Create(t.Context(), "copy", client.CreateOptions{From: filepath.Join(bound, "output")}); errors.Is(err, client.ErrInvalidArgument) {
+		if _, err := f.client.Create(t.Context(), "copy", client.CreateOptions{From: filepath.Join(root, "output")}); errors.Is(err, client.ErrInvalidArgument) {
 			return nil
 		} else if err != nil {
 			return err

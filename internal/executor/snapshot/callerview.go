@@ -62,6 +62,14 @@ func (c Credentials) openRoot() (int, error) {
 	return unix.Open("/", flags, 0)
 }
 
+// openMountTable opens the mountinfo file of processID, which is 0 for this process.
+func openMountTable(processID int32) (*os.File, error) {
+	if processID == 0 {
+		return os.Open("/proc/self/mountinfo")
+	}
+	return os.Open(fmt.Sprintf("/proc/%d/mountinfo", processID))
+}
+
 // hasSameMounts reports whether a process has this one's mount namespace and root: only then has the root the same mount ID.
 // Unlike /proc/PID/root, the mount table needs no privilege.
 func hasSameMounts(processID int32) bool {

@@ -2,8 +2,6 @@ package snapshot
 
 import (
 	"errors"
-	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -25,7 +23,7 @@ func (c Credentials) reachesFUSE(path string, findMount MountFinder) bool {
 		return false
 	}
 	defer unix.Close(root)
-	w := &pathWalker{findMount: findMount, descriptors: []int{root}, stopPaths: mountPoints}
+	w := &pathWalker{findMount: findMount, processID: c.ProcessID, descriptors: []int{root}, stopPaths: mountPoints}
 	defer w.truncate(0)
 	if err := c.run(func() error { _, err := w.walkPath(path); return err }); err != nil {
 		return errors.Is(err, errStopPath)
@@ -35,11 +33,7 @@ func (c Credentials) reachesFUSE(path string, findMount MountFinder) bool {
 }
 
 func (c Credentials) listFUSEMountPoints() (paths []string) {
-	tablePath := "/proc/self/mountinfo"
-	if c.ProcessID != 0 {
-		tablePath = fmt.Sprintf("/proc/%d/mountinfo", c.ProcessID)
-	}
-	table, err := os.Open(tablePath)
+	table, err := openMountTable(c.ProcessID)
 	if err != nil {
 		return nil
 	}

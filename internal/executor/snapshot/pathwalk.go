@@ -30,6 +30,8 @@ type MountFinder func(directories []PathDirectory) string
 // A pathWalker resolves a path one name at a time, because the kernel cannot be told to refuse only the symbolic links that a run controls.
 type pathWalker struct {
 	findMount MountFinder
+	// processID is the process whose mount namespace the walk is in. 0 is this one.
+	processID int32
 	// descriptors has an O_PATH descriptor of the root, and one for each of names.
 	descriptors []int
 	names       []string
@@ -123,6 +125,12 @@ func (w *pathWalker) checkLink(name string) error {
 			directory = directories[depth].Path
 		}
 	}
+	if directory == "" {
+		var err error
+		if directory, err = findMountAboveBindSources(w.descriptors, w.processID, w.findMount); err != nil {
+			return err
+		}
+	}
 	if directory != "" {
 		return apierror.New(apierror.InvalidArgument, "%q is a symbolic link inside the mount at %q, whose run chooses its target: name the target instead",
 			filepath.Join(w.getPath(), name), directory)
@@ -161,7 +169,7 @@ func (c Credentials) openSource(path string, findMount MountFinder) (directory i
 		return -1, err
 	}
 	defer unix.Close(root)
-	w := &pathWalker{findMount: findMount, descriptors: []int{root}}
+	w := &pathWalker{findMount: findMount, processID: c.ProcessID, descriptors: []int{root}}
 	defer w.truncate(0)
 	if err := c.run(func() (err error) {
 		if _, err = w.walkPath(path); err == nil {
