@@ -73,6 +73,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
 
+### [A checkpointed new file is committed twice after some renames](bugs/renamed-checkpointed-change-is-committed-twice.md)
+
+- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it.
+- **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5).
+- **Why no fix:** The fix covers two renames to one name. Different names need a record of the source path in storage, and so a new format version, which was not tried.
+- **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` in `test/writeback`, as expected failures.
+
 ### [An excluded file that resembles a deleted one is saved](bugs/derived-excluded-file-is-saved.md)
 
 - **Trigger:** A run deletes a saved file, and a new excluded file has over half of its content, as after `cp .env.example .env; echo secret >> .env; rm .env.example`.

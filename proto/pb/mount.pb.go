@@ -368,6 +368,8 @@ type SavedPath struct {
 	DirectoryId uint64 `protobuf:"fixed64,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// A checkpoint has copied the path's uncommitted change: see CheckpointedChange.
 	ChangeSetId []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
+	// Identifies a checkpointed new file after a rename: the size of its first chunk in 4 big-endian bytes, and that chunk's hash.
+	CheckpointedPrefix []byte `protobuf:"bytes,21,opt,name=checkpointed_prefix,json=checkpointedPrefix,proto3" json:"checkpointed_prefix,omitempty"`
 	// Identifies the content that this change had when the mount resumed it.
 	ResumedDigest []byte `protobuf:"bytes,60,opt,name=resumed_digest,json=resumedDigest,proto3" json:"resumed_digest,omitempty"`
 	// The run moved a saved file to the path, so no exclude or regenerable rule applies to it until it is saved.
@@ -465,6 +467,13 @@ func (x *SavedPath) GetDirectoryId() uint64 {
 func (x *SavedPath) GetChangeSetId() []byte {
 	if x != nil {
 		return x.ChangeSetId
+	}
+	return nil
+}
+
+func (x *SavedPath) GetCheckpointedPrefix() []byte {
+	if x != nil {
+		return x.CheckpointedPrefix
 	}
 	return nil
 }
@@ -1310,7 +1319,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x94\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc5\x03\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1322,7 +1331,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x04role\x18\v \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12$\n" +
 	"\x0ehas_local_time\x18\f \x01(\bR\fhasLocalTime\x12!\n" +
 	"\fdirectory_id\x18\r \x01(\x06R\vdirectoryId\x12\"\n" +
-	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12%\n" +
+	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12/\n" +
+	"\x13checkpointed_prefix\x18\x15 \x01(\fR\x12checkpointedPrefix\x12%\n" +
 	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
 	"\vis_retained\x18\x1e \x01(\bR\n" +
 	"isRetained\"\xec\x01\n" +

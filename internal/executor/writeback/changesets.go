@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -56,12 +57,16 @@ func (l *CommitState) getSavedMessage(savedPaths map[string]*pb.SavedPath, path 
 	return savedPaths[path]
 }
 
-// storeChangeSets durably stores state, and gives each path of changeSetIDs its change set, also in savedPaths, which holds all of the mount's.
-func (l *CommitState) storeChangeSets(state *pb.CommitState, savedPaths map[string]*pb.SavedPath, changeSetIDs map[string]string) error {
+// A changeSetMember has the change_set_id and the checkpointed_prefix of a pb.SavedPath.
+type changeSetMember struct{ changeSetID, checkpointedPrefix string }
+
+// storeChangeSets durably stores state, and gives each path of members its change set, also in savedPaths, which holds all of the mount's.
+func (l *CommitState) storeChangeSets(state *pb.CommitState, savedPaths map[string]*pb.SavedPath, members map[string]changeSetMember) error {
 	update := mountstore.Update{State: state}
-	for _, path := range sortKeys(changeSetIDs) {
+	for _, path := range sortKeys(members) {
 		saved := l.getSavedMessage(savedPaths, path)
-		saved.ChangeSetId, update.SavedPaths = []byte(changeSetIDs[path]), append(update.SavedPaths, saved)
+		saved.ChangeSetId, saved.CheckpointedPrefix = []byte(members[path].changeSetID), []byte(members[path].checkpointedPrefix)
+		update.SavedPaths = append(update.SavedPaths, saved)
 	}
 	return l.update(update, mountstore.Synced)
 }
@@ -113,19 +118,24 @@ func (l *CommitState) addChangeSet(ctx context.Context, savedPaths map[string]*p
 	}
 	state := proto.CloneOf(l.state)
 	state.ChangeSetCount++
-	changeSetID, changeSetIDs := l.deriveChangeSetID(state.ChangeSetCount), map[string]string{}
+	changeSetID, members := l.deriveChangeSetID(state.ChangeSetCount), map[string]changeSetMember{}
 	if earlier := l.listChangeSetIDs(changes); len(earlier) >= maxChangeSets {
 		changeSetID = earlier[len(earlier)-1] // That can only add conflicts.
 	}
+	hasNewMember := false
 	for c := range changes.all() {
-		if !c.isDirectory() && l.saved[c.after.Path].changeSetID == "" {
-			changeSetIDs[c.after.Path] = string(changeSetID)
+		saved, prefix := l.saved[c.after.Path], encodeNewFilePrefix(c)
+		if !c.isDirectory() && (saved.changeSetID == "" || prefix != "" && l.checkpointedPrefixes[c.after.Path] != prefix) {
+			members[c.after.Path] = changeSetMember{cmp.Or(saved.changeSetID, string(changeSetID)), prefix}
+			hasNewMember = hasNewMember || saved.changeSetID == ""
 		}
 	}
-	if len(changeSetIDs) == 0 {
+	if len(members) == 0 {
 		return nil
+	} else if !hasNewMember {
+		state = l.state
 	}
-	return l.storeChangeSets(state, savedPaths, changeSetIDs)
+	return l.storeChangeSets(state, savedPaths, members)
 }
 
 // hasEndedChange reports whether the mount had a change of path, and the rebase dropped it or found it in the head.
@@ -139,24 +149,24 @@ func (p *RebasePlan) hasEndedChange(path string, head manifest.Tree) bool {
 
 // KeepChangeSets takes over the change sets of the commit state that a rebase replaces, except those of the changes that plan ends.
 func (l *CommitState) KeepChangeSets(previous *CommitState, plan *RebasePlan) error {
-	changeSetIDs := map[string]string{}
+	members := map[string]changeSetMember{}
 	for path, saved := range previous.saved {
 		if saved.changeSetID != "" && !plan.hasEndedChange(path, l.savedTree) {
-			changeSetIDs[path] = saved.changeSetID
+			members[path] = changeSetMember{saved.changeSetID, previous.checkpointedPrefixes[path]}
 		}
 	}
 	state := proto.CloneOf(l.state)
 	if l.mayLackChangeSets, state.ChangeSetCount = previous.mayLackChangeSets, previous.state.GetChangeSetCount(); len(plan.Changes) > 0 {
 		state.ForgottenChangeSetIds = previous.state.GetForgottenChangeSetIds()
 	}
-	if state.GetChangeSetCount() == 0 && len(changeSetIDs) == 0 {
+	if state.GetChangeSetCount() == 0 && len(members) == 0 {
 		return nil
 	}
 	savedPaths, err := l.store.ReadSavedPaths(l.mountID)
 	if err != nil {
 		return err
 	}
-	return l.storeChangeSets(state, savedPaths, changeSetIDs)
+	return l.storeChangeSets(state, savedPaths, members)
 }
 
 // checkCommittedCopies returns a conflict if another mount has committed one of changes that isDecided does not accept.
@@ -186,7 +196,7 @@ func (l *CommitState) checkChangeSets(
 	for _, listed := range changes {
 		path := listed.GetPath()
 		if changeSetID := getChangeSetID(path); len(changeSetID) > 0 && !isDecided(path) {
-			copies = append(copies, &pb.CheckpointedChange{Path: []byte(path), ChangeSetId: changeSetID, BaseGeneration: uint64(l.getBaseGeneration(path))})
+			copies = append(copies, &pb.CheckpointedChange{Path: []byte(path), ChangeSetId: changeSetID, BaseGeneration: l.getChangeSetBase(path)})
 		}
 	}
 	for page := range slices.Chunk(copies, manifest.MaxBatchChanges) {

@@ -131,6 +131,9 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	if err != nil {
 		return nil, err
 	}
+	if err := l.followRenamedChanges(ctx, capture, changes); err != nil {
+		return nil, err
+	}
 	savedPaths, err := l.store.ReadSavedPaths(l.mountID)
 	if err != nil {
 		return nil, err

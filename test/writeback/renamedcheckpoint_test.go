@@ -1,0 +1,83 @@
+package writeback
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, renameFile := range map[string]func(*run){
+			"onto a saved file":   func(r *run) { r.execute("mv part log") },
+			"to a new name":       func(r *run) { r.execute("mv part results") },
+			"after an append":     func(r *run) { r.execute("echo later >>part; mv part log") },
+			"after a rebase":      func(r *run) { r.rebase(client.RebaseOptions{}); r.execute("mv part log") },
+			"before a rebase":     func(r *run) { r.execute("mv part log").rebase(client.RebaseOptions{}) },
+			"around a checkpoint": func(r *run) { r.execute("mv part next").checkpoint(); r.execute("mv next log") },
+		} {
+			t.Run(name, func(t *testing.T) {
+				for firstIndex := range 2 {
+					w := newWorkspace(t, cluster, "echo 0 >log")
+					original := w.mount(0, "cp log part; echo once >>part")
+					runs := []*run{original, w.resume(1, original.checkpoint())}
+					w.change("echo 0 >unrelated")
+					renameFile(runs[0])
+					renameFile(runs[1])
+					runs[firstIndex].commit(union)
+					second := runs[1-firstIndex]
+					second.failCommit(union, client.ErrConflict)
+					_, err := second.client.Rebase(t.Context(), second.Path, client.RebaseOptions{Merge: client.MergeUnion})
+					requireCode(t, err, client.ErrConflict)
+					require.Equal(t, 1, strings.Count(fmt.Sprint(w.readHead()), "once"))
+				}
+			})
+		}
+		t.Run("a deleted file makes no other path conflict", func(t *testing.T) {
+			w := newWorkspace(t, cluster, "echo 0 >log")
+			original := w.mount(0, "echo 1 >part")
+			resumed := w.resume(1, original.checkpoint())
+			original.execute("rm part; echo original >>log").commit(union)
+			resumed.execute("rm part; echo resumed >>log").commit(union)
+			require.Equal(t, files{"log": "0\noriginal\nresumed\n"}, w.readHead())
+		})
+		t.Run("a mount does not conflict with its own commit", func(t *testing.T) {
+			w := newWorkspace(t, cluster, "echo 0 >log")
+			r := w.mount(0, "echo first >>log; cp log backup")
+			r.checkpoint()
+			w.change("echo other >>log")
+			r.execute("rm backup").commit(union)
+			r.execute("echo second >>log").commit(union)
+			for _, line := range []string{"third", "fourth"} {
+				r.execute("cp log backup; echo " + line + " >>backup").checkpoint()
+				r.execute("mv backup log").commit(union)
+			}
+			require.Equal(t, files{"log": "0\nother\nfirst\nsecond\nthird\nfourth\n"}, w.readHead())
+		})
+	})
+}
+
+func TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const rewrite = "sed -i '1i header' part; mv part results"
+		for _, scripts := range [][2]string{{"mv part first", "mv part second"}, {"true", "mv part results"}, {rewrite, rewrite}} {
+			w := newWorkspace(t, cluster, "echo 0 >log")
+			original := w.mount(0, "echo once >part")
+			resumed := w.resume(1, original.checkpoint()).execute(scripts[1])
+			original.execute(scripts[0]).commit(union)
+			expectedfailure.Run(t, "renamed-checkpointed-change-is-committed-twice", `^both commits were accepted: .*once.*once`, func() error {
+				if _, err := resumed.client.Commit(t.Context(), resumed.Path, union); err != nil {
+					requireCode(t, err, client.ErrConflict)
+					return nil
+				}
+				return fmt.Errorf("both commits were accepted: %q", w.readHead())
+			})
+		}
+	})
+}
