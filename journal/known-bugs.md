@@ -80,6 +80,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The fix covers two renames to one name. Different names need a record of the source path in storage, and so a new format version, which was not tried.
 - **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` in `test/writeback`, as expected failures.
 
+### [A recreated directory accepts a stale addition](bugs/recreated-directory-accepts-a-stale-addition.md)
+
+- **Trigger:** One commit deletes `job/`, and a later one creates it again: from another mount, after a rebase, or from the mount that first created it. A mount that has the old directory adds `job/result`, and its commit exits 0.
+- **Cause:** Storage checks only the parent's current kind. The executor marks a replacement across two commits only if one mount makes both, for a directory of its base (X4, G10).
+- **Why no fix:** An attempt that searched the parent's history failed once the deletion was collected. A durable record of it needs a new format version.
+- **Test:** `TestRecreatedDirectoryAcceptsAStaleAddition` in `test/writeback`, as expected failures.
+
 ### [An excluded file that resembles a deleted one is saved](bugs/derived-excluded-file-is-saved.md)
 
 - **Trigger:** A run deletes a saved file, and a new excluded file has over half of its content, as after `cp .env.example .env; echo secret >> .env; rm .env.example`.
