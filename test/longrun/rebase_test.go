@@ -45,6 +45,21 @@ var rebaseScripts = map[string]string{
 		rm -r m/deleted; mkdir m/deleted; echo 3 >m/deleted/new
 		fails conflict snapws commit m`,
 
+	"IncomingTimeChangesOnlyOneHardLink": createMount + `
+		(cd m; printf 'output: other\n\tcp other output\n' >Makefile; make; ln output published; ln -P link link2); snapws commit m
+		times=$(stat -c %y m/output m/link2)
+		upstream 'echo 2 >other; touch -h -d tomorrow published link'
+		snapws rebase m --live; snapws mount $WS fresh
+		equals "$(stat -c %y m/output m/link2) $(list_changes m)" "$times "
+		equals "$(stat -c %y m/published m/link)" "$(stat -c %y fresh/published fresh/link)"
+		make -C m; equals "$(cat m/output m/published | xargs)" "2 1"`,
+
+	"IncomingTimeOfEveryHardLinkKeepsThem": createMount + `
+		ln m/other m/second; snapws commit m
+		upstream 'touch -d @2000000000 other second'
+		snapws rebase m --live
+		equals "$(stat -c '%h %Y' m/other m/second | xargs) $(list_changes m)" "2 2000000000 2 2000000000 "`,
+
 	"BadRequestsAreRefused": `
 		snapws create $WS; snapws mount $WS plain
 		fails invalid_argument snapws rebase plain --live

@@ -53,6 +53,8 @@ type stager struct {
 	staged []manifest.Entry
 	// stagedBytes is the size of the new entries, and addedBytes what the mount's changes will have gained.
 	stagedBytes, addedBytes int64
+	// hasConflictingTimes is nil until needsOwnInode has called findConflictingTimes.
+	hasConflictingTimes map[uint64]bool
 
 	mutex sync.Mutex
 	// unsynced has a descriptor of each staged file and directory, unless needsSyncfs is set.
@@ -128,7 +130,7 @@ func (s *stager) addDirectory(directory manifest.Entry) {
 		switch {
 		case replaced.Kind == manifest.Directory && entry.Kind == manifest.Directory:
 			s.addDirectory(entry)
-		case replaced.HasSameContent(entry):
+		case replaced.HasSameContent(entry) && !s.needsOwnInode(entry):
 			if s.steps = append(s.steps, newStep(entry, "")); s.Capture.root.findDescendant(entry.Path) == nil {
 				s.addedBytes += blockSize // The copy-up takes an inode.
 			}
@@ -142,6 +144,38 @@ func (s *stager) addDirectory(directory manifest.Entry) {
 	} else if !isChanged {
 		s.steps = slices.Delete(s.steps, position, position+1)
 	}
+}
+
+// needsOwnInode reports whether setting the time of entry in place would give another hard link a wrong time.
+// A file with uncommitted content keeps its links: its time only advances, and stays below that of every incoming source.
+func (s *stager) needsOwnInode(entry manifest.Entry) bool {
+	n := s.Capture.root.findDescendant(entry.Path)
+	if n == nil || !n.hasSeveralLinks || !s.Base.Tree().Get(entry.Path).HasSameContent(entry) {
+		return false
+	}
+	if s.hasConflictingTimes == nil {
+		s.hasConflictingTimes = s.findConflictingTimes()
+	}
+	return s.hasConflictingTimes[n.version.inode]
+}
+
+// findConflictingTimes returns the inodes whose hard links keep their content in To, but differ in time there.
+func (s *stager) findConflictingTimes() map[uint64]bool {
+	timesByInode, isConflicting := map[uint64]int64{}, map[uint64]bool{}
+	for _, kind := range []manifest.Kind{manifest.File, manifest.Symlink} {
+		s.Capture.root.visitDescendants("", kind, func(path string, n *node) {
+			if !n.hasSeveralLinks {
+				return
+			}
+			if entry := s.To.Get(path); entry.HasSameContent(s.From.Get(path)) {
+				if modifiedNanos, ok := timesByInode[n.version.inode]; ok && modifiedNanos != entry.ModifiedNanos {
+					isConflicting[n.version.inode] = true
+				}
+				timesByInode[n.version.inode] = entry.ModifiedNanos
+			}
+		})
+	}
+	return isConflicting
 }
 
 func (s *stager) addReplacement(replaced, entry manifest.Entry) {
