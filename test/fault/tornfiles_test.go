@@ -376,3 +376,21 @@ func TestTornFileWithoutASentinelIsRefusedAfterAnAppend(t *testing.T) {
 	_, err = f.commit(path)
 	require.NoError(t, err)
 }
+
+func TestPathAboveTheLengthLimitLeavesTornFilesMarked(t *testing.T) {
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newDiskFixture(t, backend, "ext4")
+		path := f.mountOnDisk("run")
+		f.runScript(path, `: >torn; mkdir -p deep/$(printf '%0250d/' $(seq 17)); sync -f .`)
+		f.cutPower()
+		f.reboot()
+		_, err := f.commit(path) // It waits for the recovery.
+		require.ErrorContains(t, err, "4095")
+		f.runScript(path, "rm -r deep; chmod 600 torn; mv torn renamed")
+		_, err = f.commit(path)
+		require.ErrorIs(t, err, client.ErrBaseDamaged)
+		f.runScript(path, "touch -a renamed")
+		_, err = f.commit(path)
+		require.NoError(t, err)
+	})
+}

@@ -12,16 +12,17 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestChmodConfirmsATornFileAfterAFailedScan(t *testing.T) {
+func TestRenameConfirmsATornFileThatRecoveryCannotScan(t *testing.T) {
 	f := newDiskFixture(t, testcluster.Copy, "ext4")
 	path := f.mountOnDisk("run")
-	// A path of over 4,095 bytes fails recovery's scan.
-	f.runScript(path, `: >torn; mkdir -p deep/$(printf '%0250d/' $(seq 17)); sync -f .`)
+	// Recovery's scan omits a path of over 4,095 bytes.
+	const setHalfPath = `half=$(printf '%0250d/' $(seq 9)); `
+	f.runScript(path, setHalfPath+`mkdir -p deep/$half inner/$half; : >inner/$half/torn; mv inner deep/$half; sync -f .`)
 	f.cutPower()
 	f.reboot()
 	_, err := f.commit(path) // It waits for the recovery.
 	require.Error(t, err)
-	f.runScript(path, "rm -r deep; chmod 600 torn")
+	f.runScript(path, setHalfPath+"mv deep/$half/inner .; mv inner/$half/torn .; rm -r deep inner")
 	expectedfailure.Run(t, "failed-scan-leaves-torn-files-unmarked", `^the head has a torn file with the content ""$`, func() error {
 		_, err := f.commit(path)
 		if errors.Is(err, client.ErrBaseDamaged) {

@@ -169,6 +169,8 @@ type CaptureOptions struct {
 
 	// isMetadataScan is set by ScanMetadata, whose files do not count against the size limit.
 	isMetadataScan bool
+	// onEntryError, unless it is nil, receives the error of each entry that cannot be captured, which is then skipped. It is called concurrently.
+	onEntryError func(error)
 }
 
 // Skipped is a path that a capture left out, wholly or in part.

@@ -181,7 +181,9 @@ func (s *Scanner) scanTornFiles(ctx context.Context, savedTrees []manifest.Tree)
 	if err != nil || isScanned || len(savedTrees) == 0 {
 		return err
 	}
-	capture, unread, err := s.captureForTornScan(ctx, savedTrees)
+	var entryErr error
+	var firstEntry sync.Once
+	capture, unread, err := s.captureForTornScan(ctx, savedTrees, func(err error) { firstEntry.Do(func() { entryErr = err }) })
 	if err != nil {
 		return err
 	}
@@ -200,7 +202,7 @@ func (s *Scanner) scanTornFiles(ctx context.Context, savedTrees []manifest.Tree)
 			}
 		}
 	}
-	if err := s.markTornFiles(torn); err != nil {
+	if err := errors.Join(s.markTornFiles(torn), entryErr); err != nil {
 		return err
 	}
 	s.torn.scannedNanos = s.findLastLossNanos()
@@ -209,7 +211,7 @@ func (s *Scanner) scanTornFiles(ctx context.Context, savedTrees []manifest.Tree)
 
 // captureForTornScan includes the paths that a commit excludes, because a run can move their files. They may exceed the limits of a workspace,
 // so a large file whose size shows that it equals no saved one is left out of the capture, and returned in unread.
-func (s *Scanner) captureForTornScan(ctx context.Context, savedTrees []manifest.Tree) (_ *Capture, unread map[string]*node, _ error) {
+func (s *Scanner) captureForTornScan(ctx context.Context, savedTrees []manifest.Tree, onEntryError func(error)) (_ *Capture, unread map[string]*node, _ error) {
 	isSavedSize := map[int64]bool{}
 	for _, tree := range append([]manifest.Tree{s.baseTree}, savedTrees...) {
 		for entry := range tree.All() {
@@ -233,7 +235,7 @@ func (s *Scanner) captureForTornScan(ctx context.Context, savedTrees []manifest.
 		unread[path] = &node{kind: manifest.File, version: newFileVersion(&stat)}
 		return true
 	}
-	capture, err := s.Capture(ctx, CaptureOptions{Saved: &savedTrees[0], SinglePass: true, Exclude: exclude})
+	capture, err := s.Capture(ctx, CaptureOptions{Saved: &savedTrees[0], SinglePass: true, Exclude: exclude, onEntryError: onEntryError})
 	return capture, unread, err
 }
 

@@ -120,6 +120,10 @@ func (w *walker) walkNode(parent int, name, path string, n, previous *node) erro
 	}
 	errno, isErrno := err.(unix.Errno) //nolint:errorlint // A wrapped errno comes from a descendant, and is already classified.
 	switch {
+	case err != nil && path != "" && w.options.onEntryError != nil && w.ctx.Err() == nil && !w.isReplacementError(errno):
+		w.options.onEntryError(NewPathError("read", path, err))
+		*n = node{name: n.name, skipReason: "unreadable"}
+		return nil
 	case !isErrno && !errors.Is(err, io.ErrUnexpectedEOF):
 		return err
 	case isErrno && errno == unix.EXDEV:
