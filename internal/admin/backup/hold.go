@@ -105,6 +105,9 @@ func (h *hold) requestAll(ctx context.Context, isRelease bool) error {
 			return refusal
 		}
 	}
+	if len(errs) == len(members) { // The members may be those of members.json, which keeps removed nodes.
+		return apierror.New(apierror.Unavailable, "a backup requires a majority of the storage nodes, and none answers: %w", errs[0])
+	}
 	return apierror.New(apierror.Unavailable, "a backup requires a majority of the %d storage nodes, and %d do not answer: %w", len(members), len(errs), errs[0])
 }
 
