@@ -73,7 +73,15 @@ func (c *Client) putShard(ctx context.Context, member *pb.Member, header pack.Sh
 	if ctx.Value(reserveKey{}) != nil {
 		request.Header.Set(ReserveHeader, "1")
 	}
-	return c.requestReceipt(member, header, request)
+	inventory, isCompaction := ctx.Value(inventoryKey{}).(inventoryValue)
+	if isCompaction {
+		request.Header.Set(InventoryHeader, inventory.header)
+	}
+	response, err := c.requestReceipt(member, header, request)
+	if isCompaction && apierror.HasCode(err, apierror.BaseExpired) {
+		inventory.cancel(err)
+	}
+	return response, err
 }
 
 func (c *Client) requestReceipt(member *pb.Member, header pack.ShardHeader, request *http.Request) (*pb.PutShardResponse, error) {

@@ -44,7 +44,7 @@ const (
 // ReadFunc returns the content of refs[index]. The result may alias buffer, which has that chunk's size.
 type ReadFunc = func(index int, buffer []byte) ([]byte, error)
 
-// UploadError is an upload that failed for lack of space. Packs are not durable, and may have left files.
+// UploadError is an upload that failed for lack of space, or because of its InventoryHeader. Packs are not durable, and may have left files.
 type UploadError struct {
 	Packs []*pb.Pack
 	cause error
@@ -157,6 +157,8 @@ func (c *Client) buildPacks(ctx context.Context, refs []chunk.Ref, read ReadFunc
 	err = group.Wait()
 	if stopRenewals(); apierror.HasCode(err, apierror.NoSpace) {
 		return nil, &UploadError{Packs: records, cause: err}
+	} else if cause := context.Cause(callContext); err != nil && apierror.HasCode(cause, apierror.BaseExpired) {
+		return nil, &UploadError{Packs: records, cause: cause}
 	} else if err != nil {
 		return nil, err
 	}

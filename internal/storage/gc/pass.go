@@ -239,6 +239,8 @@ func (p *pass) copyChunks(ctx context.Context, refs []chunk.Ref, upload uploadFu
 	}); err != nil {
 		return nil, err
 	}
+	ctx, cancel := packclient.WithInventory(ctx, p.workspaceID, p.inventory.Index)
+	defer cancel(nil)
 	return upload(packclient.WithOwner(ctx, p.workspaceID.Bytes()), refs, func(index int, _ []byte) ([]byte, error) { return contents[refs[index].Hash], nil })
 }
 

@@ -49,6 +49,20 @@ func (d *shardDirectory) waitForWrites(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// checkInventory refuses a compaction's upload if its packclient.InventoryHeader predates a purge.
+// If it passes while the shard is locked, every erasure that must cover the shard starts later.
+func (s *Store) checkInventory(header string) error {
+	workspaceID, logIndex, err := packclient.ParseInventoryHeader(header)
+	if err != nil {
+		return err
+	}
+	isPurged, err := readCatalog(s, func(catalog Catalog) (bool, error) { return catalog.IsPurgedSince(workspaceID, logIndex) })
+	if err == nil && isPurged {
+		return apierror.New(apierror.BaseExpired, "workspace %s was purged or removed after log index %d, at which the compaction read it", workspaceID, logIndex)
+	}
+	return err
+}
+
 // EraseUnlistedShards returns once each file that exists or is being written at the call is deleted, belongs to a layout of the catalog,
 // or is a pending upload of a workspace that purges does not name.
 func (s *Store) EraseUnlistedShards(ctx context.Context, purges *pb.ListPurgesResponse) error {

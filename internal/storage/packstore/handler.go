@@ -47,7 +47,7 @@ func (s *Store) Handler() http.Handler {
 func (s *Store) handlePut(writer http.ResponseWriter, request *http.Request) {
 	body := &timedReader{controller: http.NewResponseController(writer), source: request.Body}
 	receipt, err := s.receiveShard(request, body)
-	if apierror.HasCode(err, apierror.NoSpace) {
+	if apierror.HasCode(err, apierror.NoSpace) || apierror.HasCode(err, apierror.BaseExpired) {
 		// A client that is still sending can see a reset connection instead of the response, and would retry.
 		_, _ = io.CopyN(io.Discard, body, 2*pack.MaxSize)
 	}
@@ -123,6 +123,13 @@ func (s *Store) receiveShard(request *http.Request, body io.Reader) (*pb.Shard, 
 		check = s.newListedCheck(request.Context())
 		if err := check(header, nil); err != nil {
 			return nil, err
+		}
+	} else if inventory := request.Header.Get(packclient.InventoryHeader); inventory != "" {
+		if err := s.checkInventory(inventory); err != nil {
+			return nil, err
+		}
+		check = func(header pack.ShardHeader, file io.ReaderAt) error {
+			return cmp.Or(s.checkInventory(inventory), s.checkReplaceable(header, file))
 		}
 	}
 	clock, err := s.shards.writeShard(header, body, usesReserve, check, s.config.Replica.GetClock)

@@ -58,6 +58,8 @@ type Catalog interface {
 	ListPacks(after id.Pack, limit int) ([]*pb.Pack, error)
 	// IsLayoutDropped reports that apply will never accept the layout again.
 	IsLayoutDropped(id.Layout) (bool, error)
+	// IsPurgedSince reports that the workspace was purged or removed after logIndex.
+	IsPurgedSince(_ id.Workspace, logIndex uint64) (bool, error)
 }
 
 // Replica is this node's copy of the replicated state.

@@ -126,6 +126,13 @@ type InlineChunk struct {
 	EncodedSize int
 }
 
+// IsPurgedSince reports whether a workspace that existed at logIndex has been removed, or has started a purge, after that index.
+func (v *View) IsPurgedSince(workspaceID id.Workspace, logIndex uint64) (_ bool, err error) {
+	defer catchFailure(&err)
+	isRemoved := v.getGlobal().Index > logIndex && v.getWorkspace(workspaceID.Bytes()) == nil
+	return isRemoved || v.getPurge(workspaceID.Bytes()).GetStartIndex() > logIndex, nil
+}
+
 // ReadInventory returns what a CompactWorkspace that is based on this view may remove.
 func (v *View) ReadInventory(workspaceID id.Workspace) (_ *Inventory, err error) {
 	defer catchFailure(&err)

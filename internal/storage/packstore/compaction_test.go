@@ -2,21 +2,22 @@ package packstore_test
 
 import (
 	"context"
-	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
-	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
 // An uploadInterceptor calls beforeUpload once a compaction has read its chunks.
@@ -30,7 +31,7 @@ func (i uploadInterceptor) Upload(ctx context.Context, refs []chunk.Ref, read pa
 	return i.Client.Upload(ctx, refs, read)
 }
 
-func TestCompactionStoresContentAfterItsErasure(t *testing.T) {
+func TestCompactionStoresNoContentAfterItsErasure(t *testing.T) {
 	cluster := packtest.Start(t, 1, packstore.Config{})
 	node, content := cluster.Nodes[0], packtest.GenerateContent(1, 100_000)
 	_, err := cluster.Submit(t.Context(), statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion3, PolledMemberIds: []uint64{node.ID}}))
@@ -48,10 +49,37 @@ func TestCompactionStoresContentAfterItsErasure(t *testing.T) {
 	}}
 	_, _ = gc.New(node.ID, node, chunks, node.Store).CollectWorkspace(t.Context(), workspace.ID) // Storage refuses the compaction.
 	require.True(t, isErased)
-	expectedfailure.Run(t, "compaction-stores-purged-content", `^the node has 1 shard files after the erasure`, func() error {
-		if fileCount := len(node.Disk.ListFiles()); fileCount > 0 {
-			return fmt.Errorf("the node has %d shard files after the erasure", fileCount)
+	require.Empty(t, node.Disk.ListFiles())
+}
+
+func TestOnlyAnInventoryFromBeforeAPurgeIsRefused(t *testing.T) {
+	cluster := packtest.Start(t, 3, packstore.Config{})
+	var memberIDs []uint64
+	for _, node := range cluster.Nodes {
+		memberIDs = append(memberIDs, node.ID)
+	}
+	_, err := cluster.Submit(t.Context(), statetest.NewCommand(&pb.RaiseFormatVersion{Version: format.StateVersion3, PolledMemberIds: memberIDs}))
+	require.NoError(t, err)
+	content := packtest.GenerateContent(1, 100_000)
+	purged, err := cluster.Publish(content, len(content.Refs), nil)
+	require.NoError(t, err)
+	unrelated, err := cluster.Publish(content, len(content.Refs), nil)
+	require.NoError(t, err)
+	purge := &pb.PurgeWorkspace{WorkspaceId: purged.ID.Bytes(), Name: purged.Name, BeforeGeneration: math.MaxUint64, PlannedIndex: math.MaxUint64}
+	result, err := cluster.Submit(t.Context(), statetest.NewCommand(purge))
+	require.NoError(t, err)
+	for _, size := range []int{1000, 2 * packclient.MaxSmallUploadSize} {
+		uploadContent := func(workspaceID id.Workspace, logIndex uint64) error {
+			ctx, cancel := packclient.WithInventory(t.Context(), workspaceID, logIndex)
+			defer cancel(nil)
+			_, err := packtest.GenerateContent(2, size).Upload(ctx, cluster.Nodes[0].Client)
+			return err
 		}
-		return nil
-	})
+		err := uploadContent(purged.ID, result.GetIndex()-1)
+		require.True(t, apierror.HasCode(err, apierror.BaseExpired), err)
+		require.ErrorAs(t, err, new(*packclient.UploadError))
+		require.NoError(t, uploadContent(purged.ID, result.GetIndex()))
+		require.NoError(t, uploadContent(unrelated.ID, result.GetIndex()-1))
+		require.NoError(t, uploadContent(id.New[id.Workspace](), math.MaxUint64), "the holders have not applied the workspace's creation")
+	}
 }
