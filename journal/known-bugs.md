@@ -94,12 +94,12 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Omitting it would lose a moved file. Telling the two apart needs a record of each rename, which neither backend has.
 - **Test:** `TestExcludedFileThatResemblesADeletedOneIsSaved` in `test/writeback`, as an expected failure.
 
-### [A `chmod` or rename confirms a torn file after a failed scan](bugs/failed-scan-leaves-torn-files-unmarked.md)
+### [A `chmod` or rename confirms a torn file that recovery could not mark](bugs/failed-scan-leaves-torn-files-unmarked.md)
 
-- **Trigger:** After a power loss, recovery cannot scan the mount, as with a path of over 4,095 bytes. The run removes that obstacle, and renames a torn file or changes its mode. `commit` saves the file.
-- **Cause:** Only that scan marks torn files. Without a mark, any newer ctime counts as a confirmation (M32).
-- **Suggested fix:** Let the scan continue past the entries that it cannot capture. No fix was tried.
-- **Test:** `TestChmodConfirmsATornFileAfterAFailedScan` in `test/fault`, as an expected failure.
+- **Trigger:** After a power loss, the file's own path has over 4,095 bytes or is unreadable, the mount exceeds a workspace's limits, or the disk is full. The run removes that obstacle, and renames the file or changes its mode. `commit` saves it.
+- **Cause:** Only recovery's scan marks torn files. Without a mark, any newer ctime counts as a confirmation (M32).
+- **Why no fix:** The scan now skips an entry that it cannot capture, and marks the other files. Marking the rest needs a scan without paths or a manifest, which was not tried.
+- **Test:** `TestRenameConfirmsATornFileThatRecoveryCannotScan` in `test/fault`, as an expected failure.
 
 ### [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
@@ -149,13 +149,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** `ListContentHolders` lists session records, and storage has lost that one (Q4, Q5).
 - **Why no fix:** The survivors' state is the same as if that executor had never started. The bug's file has the argument.
 - **Test:** `TestPurgeOmitsAnExecutorWhoseSessionWasLost` in `test/purge`, as an expected failure.
-
-### [A compaction stores purged content after its erasure](bugs/compaction-stores-purged-content.md)
-
-- **Trigger:** A compaction reads a workspace's content before a purge, and uploads it after a storage node has erased it. `remaining` does not name that node, which keeps the content until its next sweep.
-- **Cause:** An erasure covers only the shards that exist or are being written at its start (Q4, Q5). Storage refuses the compaction's swap, so the sweep deletes its packs.
-- **Suggested fix:** Let a purge finish only after every node's earlier collection passes have ended. No fix was tried.
-- **Test:** `TestCompactionStoresContentAfterItsErasure` in `internal/storage/packstore`, as an expected failure.
 
 ### [`backup verify` passes a backup with an unreadable file](bugs/earlier-restore-hides-a-salvaged-loss.md)
 

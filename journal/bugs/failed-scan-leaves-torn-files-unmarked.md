@@ -1,8 +1,9 @@
-# A `chmod` or rename confirms a torn file after a failed scan
+# A `chmod` or rename confirms a torn file that recovery could not mark
 
-- **Status:** open.
+- **Status:** open, partly fixed.
 - **Found by:** a developer (a model), as a limit of [an earlier fix](torn-uncommitted-edit-is-committed.md).
-- **Trigger:** After a power loss, recovery cannot scan the mount, as with a path of over 4,095 bytes. The run removes that obstacle, and renames a torn file or changes its mode. `commit` saves the file.
-- **Cause:** Only that scan marks torn files. Without a mark, any newer ctime counts as a confirmation (M32).
-- **Suggested fix:** Let the scan continue past the entries that it cannot capture. No fix was tried.
-- **Test:** `TestChmodConfirmsATornFileAfterAFailedScan` in `test/fault`, as an expected failure.
+- **Trigger:** After a power loss, the file's own path has over 4,095 bytes or is unreadable, the mount exceeds a workspace's limits, or the disk is full. The run removes that obstacle, and renames the file or changes its mode. `commit` saves it.
+- **Cause:** Only recovery's scan marks torn files. Without a mark, any newer ctime counts as a confirmation (M32).
+- **Why no fix:** The scan now skips an entry that it cannot capture, and marks the other files. Marking the rest needs a scan without paths or a manifest, which was not tried.
+- **Test:** `TestRenameConfirmsATornFileThatRecoveryCannotScan` in `test/fault`, as an expected failure.
+- **Fixed part:** One entry that the scan could not capture left every torn file of the mount unmarked. `TestPathAboveTheLengthLimitLeavesTornFilesMarked` in `test/fault` shows that. No cost is known.

@@ -37,7 +37,7 @@ Marking takes one `syncfs`, and 4 KiB for each file until it is truncated or del
 **Not covered.**
 
 - The second run above: the saved file is an earlier version that the run's file really had. A file that was both overwritten in place and extended can also mix old and new blocks.
-- The scan does not read the journal of an interrupted live rebase, which is known only from the code. If it fails, a `chmod` or rename [still confirms a file](failed-scan-leaves-torn-files-unmarked.md).
+- The scan does not read the journal of an interrupted live rebase, which is known only from the code. If it cannot mark a file, a `chmod` or rename [still confirms it](failed-scan-leaves-torn-files-unmarked.md).
 - A copy is writable before its executor has recovered it. An append in that time can give a torn file a size that looks finished.
 - A truncation to any length ends a mark, and so does a `touch -r` that changes only the atime. On a file system without `FS_NOATIME_FL`, a read together with another change does too.
 - A file without a sentinel extent that is rewritten at its size or above stays refused until `touch -a`. A crash while the extent is allocated can leave its file a new mtime.
