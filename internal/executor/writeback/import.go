@@ -27,7 +27,7 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 		return false, err
 	}
 	if captureContent == nil {
-		err := w.publishTree(ctx, create, manifest.Tree{}, nil, nil, submit)
+		err := w.publishTree(ctx, create, id.New[id.Workspace], manifest.Tree{}, nil, nil, submit)
 		return response, err
 	}
 	if response, err := w.checkNewWorkspace(ctx, command); response != nil || err != nil {
@@ -42,7 +42,7 @@ func (w *Writer) Import(ctx context.Context, create *pb.CreateWorkspace, request
 	if err != nil {
 		return nil, err
 	}
-	if err := w.publishTree(ctx, create, tree, capture.ReadChunk, nil, submit); err != nil {
+	if err := w.publishTree(ctx, create, id.New[id.Workspace], tree, capture.ReadChunk, nil, submit); err != nil {
 		return nil, err
 	}
 	response.Skipped = ListUnimportedPaths(capture, locks)
@@ -91,8 +91,13 @@ func (l *CommitState) CommitToFork(ctx context.Context, request *pb.CommitReques
 	if hasParent, err := l.publishDifference(ctx, create, tree, read, submit); hasParent {
 		return response, err
 	}
-	err = l.publishTree(ctx, create, tree, read, l.newPackSharing(tree), submit)
+	err = l.publishTree(ctx, create, l.newIDWithOrigin, tree, read, l.newPackSharing(tree), submit)
 	return response, err
+}
+
+// newIDWithOrigin returns the ID for a fork that has content of the mount's workspace, and inherits none of it.
+func (l *CommitState) newIDWithOrigin() id.Workspace {
+	return id.NewWithOrigin(l.workspaceID, l.record.GetGeneration())
 }
 
 // publishDifference is publishTree for a workspace that inherits the mount's base, and sends only what differs from it.
@@ -114,8 +119,12 @@ func (l *CommitState) publishDifference(
 			}
 		}
 	}
+	newID := id.New[id.Workspace]
+	if l.base.Tree().Len() == 0 && len(l.saved)+l.savedTree.Len() > 0 { // Storage records no empty parent, but the fork has what the mount committed.
+		newID = l.newIDWithOrigin
+	}
 	_, err = retryExpired(func() (isPending bool, err error) {
-		u := l.newUploader(id.New[id.Workspace](), nil)
+		u := l.newUploader(newID(), nil)
 		u.owner = l.workspaceID.Bytes()
 		u.sharing, sharing = sharing, nil
 		u.parent, create.WorkspaceId = l.record, u.workspaceID.Bytes()
@@ -161,14 +170,15 @@ func (w *Writer) checkNewWorkspace(ctx context.Context, command *pb.Command) (*p
 // publishTree uploads tree, completes create with it, and calls submit, which reports whether a pending commit still needs the upload.
 // It uses sharing, which may be nil, only for its first attempt.
 func (w *Writer) publishTree(
-	ctx context.Context, create *pb.CreateWorkspace, tree manifest.Tree, read snapshot.ChunkReader, sharing *packSharing, submit func() (isPending bool, _ error),
+	ctx context.Context, create *pb.CreateWorkspace, newID func() id.Workspace,
+	tree manifest.Tree, read snapshot.ChunkReader, sharing *packSharing, submit func() (isPending bool, _ error),
 ) error {
 	if err := manifest.ValidateTotals(int64(tree.Len()), tree.TotalBytes()); err != nil {
 		return err
 	}
 	writes := convertAll(tree.All(), func(entry manifest.Entry) write { return write{entry: entry} })
 	_, err := retryExpired(func() (isPending bool, err error) {
-		u := w.newUploader(id.New[id.Workspace](), nil)
+		u := w.newUploader(newID(), nil)
 		u.owner = []byte(create.GetName())
 		w.RecordCachedName(&pb.WorkspaceInfo{Name: create.GetName(), Id: u.workspaceID.Bytes()})
 		u.sharing, sharing = sharing, nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -109,17 +110,25 @@ func (g copyGraph) addFork(forkID []byte, layers []*pb.BaseReference) {
 	}
 }
 
-// readCopyGraph covers the stored workspaces, which it also returns, and the copy links.
-func (v *View) readCopyGraph() (graph copyGraph, workspaces []*pb.WorkspaceRecord) {
+// readCopyGraph covers the stored workspaces, which it also returns, and the copy links. The record of purgedID may have been erased.
+func (v *View) readCopyGraph(purgedID []byte) (graph copyGraph, workspaces []*pb.WorkspaceRecord) {
 	graph = copyGraph{}
+	origins := map[uint64]*pb.WorkspaceRecord{id.HashOrigin(purgedID): {Id: purgedID}}
 	for _, value := range v.scan(makeKey(tableCopyLink), nil) {
 		link := decodeRecord[pb.WorkspaceRecord](value)
 		graph.addFork(link.Id, link.CopiedLayers)
+		origins[id.HashOrigin(link.Id)] = link
 	}
 	for _, value := range v.scan(makeKey(tableWorkspace), nil) {
 		workspace := decodeRecord[pb.WorkspaceRecord](value)
 		graph.addFork(workspace.Id, workspace.CopiedLayers)
-		workspaces = append(workspaces, workspace)
+		origins[id.HashOrigin(workspace.Id)], workspaces = workspace, append(workspaces, workspace)
+	}
+	for _, fork := range workspaces {
+		sourceHash, generation := id.ParseOrigin(id.Workspace(fork.Id))
+		if origin := origins[sourceHash]; origin != nil {
+			graph.addFork(fork.Id, append([]*pb.BaseReference{{WorkspaceId: origin.Id, Generation: generation}}, origin.Bases...))
+		}
 	}
 	return graph, workspaces
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -89,6 +90,18 @@ func TestPurgeOmitsAForkOfVersion1WhosePurgeListedItsSource(t *testing.T) {
 	c.RaiseFormatVersion()
 	require.Equal(t, []string{"w"}, finishPurge(t, c, "holder", c.Commit("holder", statetest.NewDelta("file0=overwritten"))).Forks)
 	expectedfailure.Run(t, "purged-copy-is-not-listed", `^the purge omits the fork`, func() error {
+		if !slices.Contains(finishPurge(t, c, "w", 0).Forks, "holder") {
+			return errors.New("the purge omits the fork that has the content")
+		}
+		return nil
+	})
+}
+
+func TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("w", "secret="+secret)
+	importSecret(c, "holder", id.New[id.Workspace]())
+	expectedfailure.Run(t, "purge-omits-a-commit-to-fork", `^the purge omits the fork`, func() error {
 		if !slices.Contains(finishPurge(t, c, "w", 0).Forks, "holder") {
 			return errors.New("the purge omits the fork that has the content")
 		}

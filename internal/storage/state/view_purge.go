@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -122,19 +121,31 @@ func (v *View) findLastDeletedID(name string) []byte {
 // listCopies returns the forks that copied from source or from such a fork, and the workspaces that share a pack with it.
 // It maps each ID to WorkspaceCopy.is_of_purged_generation.
 func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) map[string]bool {
-	forks, workspaces := v.readCopyGraph()
+	forks, workspaces := v.readCopyGraph(source.Id)
+	hasSource, isLaterSharer := v.addVersion1Forks(forks, workspaces, source), v.listPackSharers(source.Id)
+	// An earlier purge has erased the rows by which it found some of its holders. Its record may have been pruned.
+	addHolder := func(holderID []byte) { forks.addFork(holderID, []*pb.BaseReference{{WorkspaceId: source.Id}}) }
+	for _, copied := range v.getPurge(source.Id).GetCopies() {
+		if copied.IsOfPurgedGeneration {
+			addHolder(copied.WorkspaceId)
+		}
+	}
 	var unknownOrigins []*pb.WorkspaceRecord
 	for _, other := range workspaces {
-		if !bytes.Equal(other.Id, source.Id) && v.hasUnknownOrigin(other) {
+		if containsID(other.PurgedSourceIds, source.Id) {
+			addHolder(other.Id)
+		} else if !hasSource[string(other.Id)] && v.mayBeUnlinkedFork(other, source, isLaterSharer[string(other.Id)]) {
 			unknownOrigins = append(unknownOrigins, other)
 		}
-		forks.addFork(other.Id, v.findVersion1Source(other, source))
 	}
 	isOfPurged := map[string]bool{}
 	var visitForks func(workspaceID string, before uint64)
 	visitForks = func(workspaceID string, before uint64) {
 		for _, fork := range forks[workspaceID] {
 			forkID, isPurged := string(fork.WorkspaceId), fork.Generation < before
+			if forkID == string(source.Id) {
+				continue
+			}
 			if wasPurged, isVisited := isOfPurged[forkID]; !isVisited || isPurged && !wasPurged {
 				if isOfPurged[forkID] = isPurged; isPurged {
 					visitForks(forkID, allGenerations)
@@ -144,16 +155,16 @@ func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) map[string]
 			}
 		}
 	}
-	for workspaceID, isLater := range v.listPackSharers(source.Id) {
+	for workspaceID, isLater := range isLaterSharer {
 		isOfPurged[workspaceID] = false
 		// Nothing names the source of a fork of version 1 whose generation 1 was collected, so it may have any generation.
 		sharer := v.getWorkspace([]byte(workspaceID))
 		if isLater && before > 1 && len(sharer.GetRootId()) == 0 && sharer.GetHead() > 1 && v.getGeneration(sharer, 1) == nil {
-			forks[string(source.Id)] = append(forks[string(source.Id)], &pb.BaseReference{WorkspaceId: sharer.Id})
+			addHolder(sharer.Id)
 		}
 	}
 	visitForks(string(source.Id), before)
-	for _, forkID := range v.listUnlinkedForks(source, before, unknownOrigins) {
+	for _, forkID := range v.listUnlinkedForks(source, before, unknownOrigins, isLaterSharer) {
 		if len(isOfPurged) < MaxListLength { // A longer list would refuse the purge, and this one is not empty.
 			isOfPurged[string(forkID)] = true
 			visitForks(string(forkID), allGenerations)
@@ -163,21 +174,6 @@ func (v *View) listCopies(source *pb.WorkspaceRecord, before uint64) map[string]
 		return workspaceID == string(source.Id) || v.getWorkspace([]byte(workspaceID)) == nil
 	})
 	return isOfPurged
-}
-
-// findVersion1Source returns the generation of source that fork copied under version 1, or nothing.
-func (v *View) findVersion1Source(fork, source *pb.WorkspaceRecord) []*pb.BaseReference {
-	if len(fork.RootId) > 0 {
-		return nil
-	}
-	first, name, generation := v.getGeneration(fork, 1).GetInfo(), "", uint64(0)
-	if _, err := fmt.Sscanf(first.GetMessage(), forkMessageFormat, &name, &generation); err != nil || name != source.Name || generation > source.Head {
-		return nil
-	}
-	if copied := v.getGeneration(source, generation); copied != nil && !bytes.Equal(copied.Info.Digest, first.Digest) {
-		return nil // It was another workspace of that name.
-	}
-	return []*pb.BaseReference{{WorkspaceId: source.Id, Generation: generation}}
 }
 
 // listPackSharers maps the ID of each workspace that shares a pack with this one to whether it referenced one of them later.
@@ -294,7 +290,7 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 // Every generation of a copy may have the content, whatever its own purged_before is.
 // record.Copies lacks the forks that have copied a holder since the purge was planned.
 func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
-	forks, _ := v.readCopyGraph()
+	forks, _ := v.readCopyGraph(record.WorkspaceId)
 	var pendingIDs [][]byte
 	addForks := func(workspaceID []byte, before uint64) {
 		for _, fork := range forks[string(workspaceID)] {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,14 +12,52 @@ import (
 
 // A fork of version 1 names its source only in generation 1, and may share no pack with it. Once that generation is collected, the
 // evidence that is left is a file with the path, the content and the modification time of one in the source.
+// The same holds for a commit to a fork by an executor that predates id.NewWithOrigin.
 
-// maxComparedPaths bounds the lookups in each workspace. A source with more files had them in packs, which its forks shared.
+// maxComparedPaths bounds the lookups in each workspace that shares no pack. A source with more files had them in packs, which its forks shared.
 const maxComparedPaths = maxInlineCountDebt
 
-// hasUnknownOrigin reports whether workspace was created at version 1, and has lost the generation that would say from what.
-func (v *View) hasUnknownOrigin(workspace *pb.WorkspaceRecord) bool {
+// addVersion1Forks adds the forks whose generation 1 names source or one of workspaces, and returns the set of their IDs.
+func (v *View) addVersion1Forks(graph copyGraph, workspaces []*pb.WorkspaceRecord, source *pb.WorkspaceRecord) map[string]bool {
+	byName, isAdded := map[string][]*pb.WorkspaceRecord{source.Name: {source}}, map[string]bool{}
+	for _, workspace := range workspaces {
+		if !workspace.HashesSummaryKeys && !bytes.Equal(workspace.Id, source.Id) {
+			byName[workspace.Name] = append(byName[workspace.Name], workspace)
+		}
+	}
+	for _, fork := range workspaces {
+		if len(fork.RootId) > 0 {
+			continue
+		}
+		first, name, generation := v.getGeneration(fork, 1).GetInfo(), "", uint64(0)
+		if _, err := fmt.Sscanf(first.GetMessage(), forkMessageFormat, &name, &generation); err != nil {
+			continue
+		}
+		for _, named := range byName[name] {
+			copied := v.getGeneration(named, generation)
+			if bytes.Equal(named.Id, fork.Id) || generation > named.Head || copied != nil && !bytes.Equal(copied.Info.Digest, first.Digest) {
+				continue // It was another workspace of that name.
+			}
+			graph.addFork(fork.Id, []*pb.BaseReference{{WorkspaceId: named.Id, Generation: generation}})
+			isAdded[string(fork.Id)] = true
+		}
+	}
+	return isAdded
+}
+
+// mayBeUnlinkedFork reports whether workspace, whose message names no stored workspace, can have copied source without a record of that.
+func (v *View) mayBeUnlinkedFork(workspace, source *pb.WorkspaceRecord, isLaterSharer bool) bool {
 	isStored := workspace.Status == statusLive || workspace.Status == statusDeleted || workspace.Status == statusHidden
-	return isStored && !workspace.HashesSummaryKeys && v.getGeneration(workspace, 1) == nil
+	if !isStored || bytes.Equal(workspace.Id, source.Id) || len(workspace.Bases)+len(workspace.CopiedLayers) > 0 {
+		return false
+	}
+	areOfVersion1 := !workspace.HashesSummaryKeys && !source.HashesSummaryKeys
+	hasEmptyParent := len(workspace.RootId) > 0 && containsID([][]byte{source.Id, source.RootId}, workspace.RootId)
+	if !areOfVersion1 && !hasEmptyParent && !isLaterSharer {
+		return false
+	}
+	first := v.getGeneration(workspace, 1)
+	return first == nil || first.Info.EntryCount > 0 && first.Clock >= v.getGeneration(source, 1).GetClock()
 }
 
 // fileVersion identifies a file that a fork has copied and not changed.
@@ -39,9 +79,10 @@ func (r *rowReader) visitFileVersions(path string, visit func(version fileVersio
 	}
 }
 
-// listPurgedFiles returns, by path, the versions whose content the path has only in generations of source below before.
+// visitPurgedFiles passes to visit, by path, the versions whose content the path has only in generations of source below before.
+// Each call gets at most maxComparedPaths paths, and returns whether to continue.
 // It omits what source is known to have copied from another workspace, whose other forks have that too.
-func (v *View) listPurgedFiles(source *pb.WorkspaceRecord, before uint64) map[string][]fileVersion {
+func (v *View) visitPurgedFiles(source *pb.WorkspaceRecord, before uint64, visit func(files map[string][]fileVersion) bool) {
 	forkPrefix, _, _ := strings.Cut(forkMessageFormat, "%")
 	isFork := len(source.RootId) > 0 || strings.HasPrefix(v.getGeneration(source, 1).GetInfo().GetMessage(), forkPrefix)
 	files, rows := map[string][]fileVersion{}, v.openRows(source)
@@ -61,24 +102,33 @@ func (v *View) listPurgedFiles(source *pb.WorkspaceRecord, before uint64) map[st
 			}
 		})
 		if len(files) == maxComparedPaths {
-			break
+			if !visit(files) {
+				return
+			}
+			clear(files)
 		}
 	}
-	return files
+	visit(files)
 }
 
 // listUnlinkedForks returns the IDs of those candidates that have a file which only generations of source below before have.
-func (v *View) listUnlinkedForks(source *pb.WorkspaceRecord, before uint64, candidates []*pb.WorkspaceRecord) (forkIDs [][]byte) {
-	if len(candidates) == 0 || source.HashesSummaryKeys { // Version 1 had ended when source was created.
+func (v *View) listUnlinkedForks(source *pb.WorkspaceRecord, before uint64, candidates []*pb.WorkspaceRecord, isLaterSharer map[string]bool) (forkIDs [][]byte) {
+	if len(candidates) == 0 {
 		return nil
 	}
-	files := v.listPurgedFiles(source, before)
-	paths := slices.Sorted(maps.Keys(files))
-	for _, candidate := range candidates {
-		if v.hasAnyFile(candidate, paths, files) {
-			forkIDs = append(forkIDs, candidate.Id)
+	v.visitPurgedFiles(source, before, func(files map[string][]fileVersion) bool {
+		paths := slices.Sorted(maps.Keys(files))
+		var remaining []*pb.WorkspaceRecord
+		for _, candidate := range candidates {
+			if v.hasAnyFile(candidate, paths, files) {
+				forkIDs = append(forkIDs, candidate.Id)
+			} else if isLaterSharer[string(candidate.Id)] {
+				remaining = append(remaining, candidate)
+			}
 		}
-	}
+		candidates = remaining
+		return len(candidates) > 0
+	})
 	return forkIDs
 }
 
@@ -93,7 +143,9 @@ func (v *View) hasAnyFile(workspace *pb.WorkspaceRecord, paths []string, files m
 		path := string(rows.getPath())
 		index, isListed := slices.BinarySearch(paths, path)
 		if paths = paths[index:]; isListed {
-			rows.visitFileVersions(path, func(version fileVersion, _ uint64) { isFound = isFound || slices.Contains(files[path], version) })
+			rows.visitFileVersions(path, func(version fileVersion, generation uint64) {
+				isFound = isFound || (generation == 1 || !workspace.HashesSummaryKeys) && slices.Contains(files[path], version)
+			})
 			paths = paths[1:]
 		}
 	}

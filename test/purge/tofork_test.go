@@ -1,0 +1,48 @@
+package purge
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+// requireForkIsListed saves mount as a fork, which the purge of "ws" must list until the fork is purged too.
+func (f *fixture) requireForkIsListed(mount client.Mount) {
+	_, err := f.api.Commit(f.t.Context(), mount.Path, client.CommitOptions{ToFork: "holder"})
+	require.NoError(f.t, err)
+	f.unmount(f.Executors[0], mount)
+	var names []string
+	for _, holder := range f.runPurge("delete", "ws", "--purge").Remaining {
+		names = append(names, holder.Name)
+	}
+	require.Contains(f.t, names, "holder")
+	f.runPurge("delete", "holder", "--purge")
+	f.waitForRemaining(nil, "delete", "ws", "--purge")
+}
+
+func TestPurgeListsACommitToForkFromAnEmptyBase(t *testing.T) {
+	f := startFixture(t, testcluster.Config{StorageCount: 1})
+	_, content := f.newSecret()
+	f.Create("ws", "")
+	mount := f.Mount(f.Executors[0], "ws", client.MountOptions{})
+	f.writeFiles(mount.Path, map[string]string{"secret": content})
+	_, err := f.api.Commit(t.Context(), mount.Path, client.CommitOptions{})
+	require.NoError(t, err)
+	f.writeFiles(mount.Path, map[string]string{"secret": "", "renamed": content})
+	f.requireForkIsListed(mount)
+}
+
+func TestPurgeListsACommitToForkFromAMissingBase(t *testing.T) {
+	f := startFixture(t, testcluster.Config{})
+	_, content := f.newSecret()
+	f.Create("ws", "")
+	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"secret": content})
+	f.stopSurvivor()
+	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"other": "1"})
+	mount := f.Mount(f.Executors[0], "ws", client.MountOptions{})
+	f.DeclareLost()
+	f.requireForkIsListed(mount)
+}
