@@ -277,6 +277,7 @@ type BackupRecord struct {
 	// The names of the packs that the state lists and that the cluster had lost. They are not in objects.
 	LostPacks []string `protobuf:"bytes,8,rep,name=lost_packs,json=lostPacks,proto3" json:"lost_packs,omitempty"`
 	// For some of lost_packs, the object that holds their intact frames as a smaller pack with the same ID. It is in objects.
+	// The object of a pack that is not in lost_packs lacks only chunks that no file has.
 	SalvagedPacks map[string]*SalvagedPack `protobuf:"bytes,9,rep,name=salvaged_packs,json=salvagedPacks,proto3" json:"salvaged_packs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The BLAKE3 hash of the stored JSON with 64 zeros in place of this value. The first release wrote none.
 	Checksum      string `protobuf:"bytes,10,opt,name=checksum,proto3" json:"checksum,omitempty"`

@@ -229,10 +229,14 @@ func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.Ba
 
 	// The packs come second, so that the node can release its snapshot early.
 	progress.From(ctx).Begin("copying", 0)
-	var packs []*pb.Pack
+	var packs, lostPacks []*pb.Pack
+	var hasPurged bool
 	readErr := w.readState(ctx, member, func(page *pb.StatePage) error {
 		for _, row := range page.GetRows() {
 			source, logIndex, err := state.InspectRow(row.GetKey(), row.GetValue())
+			if err == nil && logIndex > 0 {
+				hasPurged, err = state.HasFinishedPurge(row.GetKey(), row.GetValue())
+			}
 			if err != nil {
 				return err
 			}
@@ -253,8 +257,8 @@ func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.Ba
 		}
 		layout, invalidErr := pack.ParseLayout(source)
 		name, size := getPackName(source), int64(layout.GetPackSize())
-		if invalidErr != nil || !w.isStored(name, size) && redundancy.IsLostWithout(source, w.hold.isMemberLost) {
-			record.LostPacks = append(record.LostPacks, name)
+		if invalidErr != nil || redundancy.IsLostWithout(source, w.hold.isMemberLost) {
+			lostPacks = append(lostPacks, source)
 			continue
 		}
 		addObject(name, size, func() ([]byte, error) {
@@ -268,6 +272,10 @@ func (w *writer) copySnapshot(parent context.Context, member *pb.Member) (*pb.Ba
 		})
 	}
 	if err := cmp.Or(transfers.Wait(), readErr, w.confirmDamage()); err != nil {
+		return nil, nil, err
+	}
+	record.SalvagedPacks = map[string]*pb.SalvagedPack{}
+	if err := w.adoptLostPacks(parent, record, sizes, lostPacks, hasPurged); err != nil {
 		return nil, nil, err
 	}
 	return record, sizes, w.salvageDamagedPacks(parent, record, sizes)

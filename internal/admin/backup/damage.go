@@ -12,6 +12,7 @@ import (
 	"github.com/quillfern/snapws/internal/cluster/packclient"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/format/redundancy"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -59,7 +60,6 @@ func (w *writer) isBeyondRepair(ctx context.Context, source *pb.Pack) bool {
 // and stores their intact frames instead. No transfer is running.
 func (w *writer) salvageDamagedPacks(ctx context.Context, record *pb.BackupRecord, sizes map[string]int64) error {
 	slices.SortFunc(w.damagedPacks, func(a, b *pb.Pack) int { return bytes.Compare(a.GetId(), b.GetId()) })
-	record.SalvagedPacks = map[string]*pb.SalvagedPack{}
 	for _, source := range w.damagedPacks {
 		name := getPackName(source)
 		delete(sizes, name)
@@ -70,18 +70,27 @@ func (w *writer) salvageDamagedPacks(ctx context.Context, record *pb.BackupRecor
 		} else if len(data) == 0 {
 			continue
 		}
-		// The name depends on the content, so that the object never replaces the whole pack or a larger part of it.
-		hash := chunk.ComputeHash(data)
-		object := getPackName(&pb.Pack{Id: hash[:id.Size]})
-		record.SalvagedPacks[name] = &pb.SalvagedPack{Object: object, Size: int64(layout.FrameBytes), ChunkCount: uint32(layout.ChunkCount)}
-		if record.Objects, sizes[object] = append(record.Objects, object), int64(len(data)); w.isStored(object, sizes[object]) {
-			continue
-		}
-		if err := w.putObject(ctx, object, data); err != nil {
+		if err := w.putPartialPack(ctx, record, sizes, name, layout, data); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// putPartialPack stores data, which has some chunks of the pack with this name, and adds it to record.
+func (w *writer) putPartialPack(ctx context.Context, record *pb.BackupRecord, sizes map[string]int64, name string, layout pack.Layout, data []byte) error {
+	// The name depends on the content, so that the object never replaces the whole pack or a larger part of it.
+	hash := chunk.ComputeHash(data)
+	object := getPackName(&pb.Pack{Id: hash[:id.Size]})
+	record.SalvagedPacks[name] = newSalvagedPack(object, layout)
+	if record.Objects, sizes[object] = append(record.Objects, object), int64(len(data)); w.isStored(object, sizes[object]) {
+		return nil
+	}
+	return w.putObject(ctx, object, data)
+}
+
+func newSalvagedPack(object string, layout pack.Layout) *pb.SalvagedPack {
+	return &pb.SalvagedPack{Object: object, Size: int64(layout.FrameBytes), ChunkCount: uint32(layout.ChunkCount)}
 }
 
 // locatePack returns the object of a pack that the state of record lists. It gives source the size and chunk count of a salvaged one.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,7 @@ func Restore(ctx context.Context, store objectstore.Store, dataDirectory, identi
 		placePack := func(source *pb.Pack) (*pb.Pack, error) {
 			originalSize, originalChunkCount := source.GetSize(), source.GetChunkCount()
 			object, isStored := locatePack(record, source)
-			if source.GetChunkCount() < originalChunkCount {
+			if source.GetChunkCount() < originalChunkCount && slices.Contains(record.GetLostPacks(), getPackName(source)) {
 				lostParts[id.Pack(source.GetId())] = newLostPart(source, originalSize-source.GetSize(), originalChunkCount-source.GetChunkCount())
 			}
 			if !isStored {

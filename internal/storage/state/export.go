@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/proto/pb"
 )
@@ -31,6 +32,23 @@ func InspectRow(key, value []byte) (record *pb.Pack, logIndex uint64, err error)
 		return nil, decodeRecord[pb.GlobalRecord](value).GetIndex(), nil
 	}
 	return nil, 0, nil
+}
+
+// HasFinishedPurge reports whether a row of VisitRows records that the cluster has finished any purge.
+func HasFinishedPurge(key, value []byte) (_ bool, err error) {
+	defer catchFailure(&err)
+	return bytes.Equal(key, makeKey(tableGlobal)) && decodeRecord[pb.GlobalRecord](value).GetPurgeIndex() > 0, nil
+}
+
+// ListRowChunks returns the chunks of the file version in a row of VisitRows. Other rows have none.
+func ListRowChunks(key, value []byte) (hashes []chunk.Hash, err error) {
+	defer catchFailure(&err)
+	if bytes.HasPrefix(key, makeKey(tableRow)) {
+		for hash := range slices.Chunk(decodeRecord[pb.RowRecord](value).GetEntry().GetChunks(), len(chunk.Hash{})) {
+			hashes = append(hashes, chunk.Hash(hash))
+		}
+	}
+	return hashes, nil
 }
 
 // AdoptRow returns the value of another cluster's row in this one, whose log starts at logIndex. place gives each pack its new
