@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -18,8 +19,8 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-// findNodeWithoutShard returns the index of a storage node that holds no pack in the state of the backup in location.
-func (f *fixture) findNodeWithoutShard(location string) int {
+// findNodeWithoutShard returns the index of a storage node that holds no shard of the pack at objectPath, according to the backup in location.
+func (f *fixture) findNodeWithoutShard(location, objectPath string) int {
 	paths, err := filepath.Glob(filepath.Join(location, "state", "*"))
 	require.NoError(f.t, err)
 	decoder, err := zstd.NewReader(nil)
@@ -36,11 +37,15 @@ func (f *fixture) findNodeWithoutShard(location string) int {
 		for _, row := range page.GetRows() {
 			record, _, err := state.InspectRow(row.GetKey(), row.GetValue())
 			require.NoError(f.t, err)
+			if hex.EncodeToString(record.GetId()) != filepath.Base(objectPath) {
+				continue
+			}
 			for _, shard := range record.GetShards() {
 				isHolder[shard.GetNodeId()] = true
 			}
 		}
 	}
+	require.NotEmpty(f.t, isHolder, objectPath)
 	membership, err := identity.ReadMembership(f.Storage[0].IdentityDirectory)
 	require.NoError(f.t, err)
 	for _, member := range membership.GetMembers() {
@@ -64,13 +69,14 @@ func TestBackupOmitsThePurgedChunksOfALostPack(t *testing.T) {
 		return summary.Name
 	}
 	marker, content := f.newSecret()
-	retained := f.newRandomText(1 << 20) // Both files are in one pack.
+	retained := f.newRandomText(1 << 20)
 	f.Create("ws", "")
-	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"secret": content, "retained": retained})
+	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"secret": content, "retained": retained, "secret-neighbor": "1"})
 	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"secret": ""})
 	replaceBackup()
-	requireFound(t, newSearcher(t, marker).searchDirectory(location)[marker], "packs/")
-	index := f.findNodeWithoutShard(location)
+	objectPaths := newSearcher(t, marker).searchDirectory(location)[marker]
+	requireFound(t, objectPaths, "packs/")
+	index := f.findNodeWithoutShard(location, objectPaths[0])
 	f.Storage[0], f.Storage[index] = f.Storage[index], f.Storage[0]
 	f.stopSurvivor()
 	f.DeclareLost()
@@ -84,5 +90,5 @@ func TestBackupOmitsThePurgedChunksOfALostPack(t *testing.T) {
 		require.Zero(t, exitCode, output)
 	}
 	restored := &fixture{Cluster: testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1, BackupLocation: location, BackupName: name}), t: t}
-	restored.requireFiles(restored.Executors[0], "ws", map[string]string{"retained": retained})
+	restored.requireFiles(restored.Executors[0], "ws", map[string]string{"retained": retained, "secret-neighbor": "1"})
 }

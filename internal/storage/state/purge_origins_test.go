@@ -83,11 +83,11 @@ func TestSecondPurgeKeepsTheForksThatTheFirstListed(t *testing.T) {
 
 func TestPurgeListsAnEarlierCommitToForkThatSharesAPack(t *testing.T) {
 	c := statetest.New(t)
-	texts := []string{"secret=" + secret}
+	var texts []string
 	for index := range 1100 { // More than maxComparedPaths paths precede the secret.
-		texts = append(texts, fmt.Sprintf("file%d=content %d", index, index))
+		texts = append(texts, fmt.Sprintf("file%04d=content %d", index, index))
 	}
-	packs, err := c.GetView().ListWorkspacePacks(id.Workspace(c.Create("w", texts...)))
+	packs, err := c.GetView().ListWorkspacePacks(id.Workspace(c.Create("w", append(texts, "secret="+secret)...)))
 	require.NoError(t, err)
 	delta := statetest.NewDelta("secret=" + secret)
 	delta.Packs = packs
