@@ -112,7 +112,9 @@ func (v *View) visitPurgedFiles(source *pb.WorkspaceRecord, before uint64, visit
 }
 
 // listUnlinkedForks returns the IDs of those candidates that have a file which only generations of source below before have.
-func (v *View) listUnlinkedForks(source *pb.WorkspaceRecord, before uint64, candidates []*pb.WorkspaceRecord, isLaterSharer map[string]bool) (forkIDs [][]byte) {
+func (v *View) listUnlinkedForks(
+	source *pb.WorkspaceRecord, before uint64, candidates []*pb.WorkspaceRecord, isLaterSharer map[string]bool,
+) (forkIDs [][]byte) {
 	if len(candidates) == 0 {
 		return nil
 	}
