@@ -115,6 +115,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Versions 1 and 2 must erase those records as the releases do. A fork of version 1 has no ID of its source, and no fix was tried for it.
 - **Test:** `TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2` in `internal/storage/state`, as an expected failure.
 
+### [A purge omits an earlier release's `commit --to-fork`](bugs/purge-omits-a-commit-to-fork.md)
+
+- **Trigger:** An earlier release's executor ran `commit --to-fork` at format version 2 or 3, from a base that was collected, lost or of version 1, and the fork shares no pack with its source. Or an earlier release made such a fork, or one from an empty base, with no purged file unchanged.
+- **Cause:** Neither the log nor the fork's ID names its source (Q5, Q10). By the code, a new fork is omitted too if its mount was of an intermediate fork that has been erased.
+- **Why no fix:** The state equals that of an import. Listing every import of an equal file would list the documented `export` copy forever.
+- **Test:** `TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack` in `internal/storage/state`, as an expected failure.
+
 ### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
