@@ -92,6 +92,8 @@ type exchange struct {
 	mutex     sync.Mutex
 	// initialCounts holds each connection's writeCount when the call acquired it.
 	initialCounts map[*countingConnection]int64
+	// isReused says that the current attempt took its connection from the pool.
+	isReused atomic.Bool
 }
 
 type exchangeKey struct{}
@@ -99,6 +101,7 @@ type exchangeKey struct{}
 func (e *exchange) recordConnection(info httptrace.GotConnInfo) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.isReused.Store(info.Reused)
 	connection := info.Conn.(*countingConnection)
 	e.initialCounts[connection] = connection.writeCount.Load()
 }
@@ -117,7 +120,8 @@ func (e *exchange) isSent() bool {
 type httpClient struct{ transport *http.Transport }
 
 func (h httpClient) Do(request *http.Request) (*http.Response, error) {
-	if state, ok := request.Context().Value(exchangeKey{}).(*exchange); ok {
+	state, hasState := request.Context().Value(exchangeKey{}).(*exchange)
+	if hasState {
 		request.Header.Set("Snapws-Request-Id", state.requestID)
 	}
 	if deadline, ok := request.Context().Deadline(); ok {
@@ -128,7 +132,17 @@ func (h httpClient) Do(request *http.Request) (*http.Response, error) {
 	if err := requestbody.Buffer(request); err != nil {
 		return nil, err
 	}
-	return h.transport.RoundTrip(request)
+	for {
+		response, err := h.transport.RoundTrip(request)
+		// The transport does not repeat a POST whose pooled connection ended between its selection and the first write.
+		if err == nil || !hasState || !state.isReused.Swap(false) || state.isSent() || request.Context().Err() != nil || request.GetBody == nil {
+			return response, err
+		}
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // Progress describes a long transfer. TotalBytes is 0 if it is unknown.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strings"
@@ -211,6 +212,25 @@ func TestCallsReuseAConnectionAndOutliveIt(t *testing.T) {
 	_, err := client.ListMounts(t.Context())
 	require.NoError(t, err)
 	require.NotSame(t, addresses[0], addresses[2])
+}
+
+func TestCallReplacesAConnectionThatEndsBeforeItsFirstWrite(t *testing.T) {
+	executor := &fakeExecutor{onList: func(context.Context) error { return nil }}
+	client, server := startExecutor(t, executor)
+	_, err := client.ListMounts(t.Context())
+	require.NoError(t, err)
+
+	restartCount := 0
+	_, err = client.ListMounts(httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if info.Reused {
+			restartCount++
+			require.NoError(t, server.Close())
+			serveExecutor(t, executor, client.socketPath)
+			require.Eventually(t, func() bool { return info.Conn.SetDeadline(time.Time{}) != nil }, time.Minute, time.Millisecond)
+		}
+	}}))
+	require.NoError(t, err)
+	require.Equal(t, 1, restartCount)
 }
 
 func TestCancellationReachesTheExecutor(t *testing.T) {

@@ -95,3 +95,31 @@ func TestChoicesCannotDropBothNamesOfAMovedFile(t *testing.T) {
 		}
 	})
 }
+
+func TestMoveConflictsIfOnlyOneSideDeletedTheOtherSource(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const moveA, moveB = "mv p/a final", "mv p/b final; rm p/a"
+		for _, c := range [][2]string{{moveA, moveB}, {moveB, moveA}, {moveA, moveB + "; echo x >> final"}} {
+			w := newWorkspace(t, cluster, twoDrafts)
+			r := w.mount(0, c[0])
+			w.change(c[1])
+			require.Equal(t, []string{"final"}, listConflictPaths(r.failCommit(text, client.ErrConflict)), c)
+		}
+	})
+}
+
+func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, c := range []struct{ base, own, upstream string }{
+			{"touch x y; echo secret > a; echo 1 > b", "mv a x; mv b y", "mv a x; mv b y; echo redacted > x; echo 2 > y"},
+			{"echo 1 > x; seq 3 > a", "mv a x", "mv a x; sed -i 2d x"},
+			{"echo 1 > x; seq 3 > a", "mv a x; echo more >> x", "mv a x; sed -i 2d x"},
+			{"echo secret > a", "mv a x; echo more >> x", "mv a x; sed -i.bak s/secret/redacted/ x"},
+		} {
+			w := newWorkspace(t, cluster, c.base)
+			r := w.mount(0, c.own)
+			w.change(c.upstream)
+			require.Contains(t, listConflictPaths(r.failCommit(union, client.ErrConflict)), "x", c)
+		}
+	})
+}

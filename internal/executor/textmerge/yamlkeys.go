@@ -63,6 +63,11 @@ func listYAMLKeyNames(key *yaml.Node, digests yamlDigests) []string {
 	case false, 0.0:
 		value = 0
 	}
+	if number, ok := value.(float64); ok {
+		if rational := new(big.Rat).SetFloat64(number); rational != nil {
+			value = rational.RatString() // An integral float equals that integer.
+		}
+	}
 	if timestamp, ok := value.(time.Time); ok {
 		value = timestamp.UTC()
 	}

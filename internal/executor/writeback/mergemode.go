@@ -45,7 +45,7 @@ func (m *merger) explainMergeNone(path string) string {
 // mergeContent merges a file that both sides edited. Its error is the reason for a conflict.
 func (m *merger) mergeContent(path string, sides ownSides, theirContent []byte) ([]byte, error) {
 	mode := m.rules.GetMergeMode(path, m.mode)
-	if len(sides.ancestor) == 0 && (m.hasSourceWithoutTarget() || mode == pathrules.MergeUnion && m.mayBeEditedMove(sides.ours, theirContent)) {
+	if m.mayBeEditedMove(path, sides, theirContent, mode == pathrules.MergeUnion) {
 		return nil, errors.New("both sides may have moved one file here and edited it")
 	}
 	if mode == pathrules.MergeText && min(len(sides.ours), len(theirContent)) == 0 && !m.savedTree.Get(path).Exists() {

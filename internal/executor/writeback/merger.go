@@ -119,9 +119,9 @@ type merger struct {
 	// isDeletedTwice has the files of mergeChange that both sides deleted. getMoveSources fills moveSources.
 	isDeletedTwice map[string]bool
 	moveSources    map[contentKey][]manifest.Entry
-	// unmatchedSources and isCompleteMove cache the results of listUnmatchedSources and isOnlyPossibleSource.
-	unmatchedSources map[side][]string
-	isCompleteMove   map[prefixMove]bool
+	// deletedFiles and isCompleteMove cache the results of getDeletedFiles and isOnlyPossibleSource.
+	deletedFiles   map[side]deletedFiles
+	isCompleteMove map[prefixMove]bool
 }
 
 func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readTheirs func(context.Context, manifest.Entry) ([]byte, error)) *merger {
@@ -243,7 +243,7 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 	case wasFile && slices.Equal(ancestor.Chunks, c.after.Chunks): // Only the mode or the name changed here.
 	case wasFile && slices.Equal(ancestor.Chunks, upstream.Chunks):
 		content = sides.ours
-	case !c.before.Exists() && (m.hasContentOfMoveSource(c.after) || m.hasContentOfMoveSource(upstream)):
+	case m.isMoveTarget(c, upstream):
 		m.unresolved[path] = "one side moved a file here, and the other side's file may have another source"
 		return nil
 	default:

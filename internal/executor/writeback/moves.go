@@ -32,7 +32,7 @@ func (c change) isDeletedOnBothSides(upstream manifest.Entry) bool {
 // getMoveSources returns the entries that both sides deleted, by content.
 func (m *merger) getMoveSources() map[contentKey][]manifest.Entry {
 	if m.moveSources == nil {
-		m.moveSources, m.unmatchedSources, m.isCompleteMove = map[contentKey][]manifest.Entry{}, map[side][]string{}, map[prefixMove]bool{}
+		m.moveSources, m.deletedFiles, m.isCompleteMove = map[contentKey][]manifest.Entry{}, map[side]deletedFiles{}, map[prefixMove]bool{}
 		for before, after := range manifest.Diff(m.savedTree, m.capture.Tree) {
 			if (change{before: before, after: after}).isDeletedOnBothSides(m.head.Get(before.Path)) && !m.isRegenerable(before.Path) {
 				key := getContentKey(before)
@@ -72,9 +72,10 @@ type prefixMove struct {
 }
 
 // isOnlyPossibleSource reports whether target, an edited file of one side, can be the move of no file but source.
-// Every other file that both sides deleted must be elsewhere on that side: unchanged, or moved with a directory of source.
+// Every other file that this side deleted must be elsewhere in it: unchanged, or moved with a directory of source.
 func (m *merger) isOnlyPossibleSource(editedSide side, source, target manifest.Entry) bool {
-	if m.hasContentOfMoveSource(target) {
+	deleted := m.getDeletedFiles(editedSide)
+	if deleted.hasContent[getContentKey(target)] {
 		return false
 	}
 	move := prefixMove{editedSide, "/" + source.Path, "/" + target.Path}
@@ -82,7 +83,7 @@ func (m *merger) isOnlyPossibleSource(editedSide side, source, target manifest.E
 		move.source, move.target = path.Dir(move.source), path.Dir(move.target)
 	}
 	if _, ok := m.isCompleteMove[move]; !ok {
-		m.isCompleteMove[move] = !slices.ContainsFunc(m.listUnmatchedSources(editedSide), func(other string) bool {
+		m.isCompleteMove[move] = !slices.ContainsFunc(deleted.unmatchedPaths, func(other string) bool {
 			relativePath, err := filepath.Rel(move.source, "/"+other)
 			movedPath := path.Join(move.target, relativePath)[1:]
 			moved := m.getSideTree(editedSide).Get(movedPath)
@@ -99,30 +100,44 @@ func (m *merger) getSideTree(s side) manifest.Tree {
 	return m.head
 }
 
-// listUnmatchedSources returns the paths of the non-empty files that both sides deleted, and whose content s has at no new path.
-func (m *merger) listUnmatchedSources(s side) []string {
-	paths, ok := m.unmatchedSources[s]
-	if !ok {
-		targets := m.listMoveTargets(m.getSideTree(s))
-		for key, sources := range m.getMoveSources() {
-			for _, source := range sources {
-				if source.Kind == manifest.File && source.Size > 0 && len(targets[key]) == 0 {
-					paths = append(paths, source.Path)
-				}
-			}
-		}
-		slices.Sort(paths)
-		m.unmatchedSources[s] = paths
-	}
-	return paths
+// deletedFiles describes the non-empty files that one side deleted.
+type deletedFiles struct {
+	hasContent map[contentKey]bool
+	// unmatchedPaths has those whose content the side has at no new path.
+	unmatchedPaths []string
 }
 
-// hasSourceWithoutTarget reports whether both sides may have moved and edited one file: neither has its content at a new path.
-func (m *merger) hasSourceWithoutTarget() bool {
-	return len(m.getMoveSources()) > 0 && slices.ContainsFunc(m.listUnmatchedSources(ours), func(source string) bool {
-		_, found := slices.BinarySearch(m.listUnmatchedSources(theirs), source)
-		return found
-	})
+func (m *merger) getDeletedFiles(s side) deletedFiles {
+	deleted, ok := m.deletedFiles[s]
+	if ok {
+		return deleted
+	}
+	paths, isAdded := map[contentKey][]string{}, map[contentKey]bool{}
+	for before, after := range manifest.Diff(m.savedTree, m.getSideTree(s)) {
+		if key := getContentKey(before); before.Kind == manifest.File && before.Size > 0 && after.Kind != manifest.File {
+			paths[key] = append(paths[key], before.Path)
+		} else if key != getContentKey(after) {
+			isAdded[getContentKey(after)] = true
+		}
+	}
+	deleted.hasContent = map[contentKey]bool{}
+	for key := range paths {
+		if deleted.hasContent[key] = true; !isAdded[key] {
+			deleted.unmatchedPaths = append(deleted.unmatchedPaths, slices.DeleteFunc(paths[key], m.isRegenerable)...)
+		}
+	}
+	m.deletedFiles[s] = deleted
+	return deleted
+}
+
+// hasNonEmptyMoveSource reports whether both sides deleted a file that has content.
+func (m *merger) hasNonEmptyMoveSource() bool {
+	for _, sources := range m.getMoveSources() {
+		if sources[0].Kind == manifest.File && sources[0].Size > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isRenamedFrom reports whether the mount's new file of c has the inode of source.
@@ -130,26 +145,45 @@ func (m *merger) isRenamedFrom(c change, source manifest.Entry) bool {
 	return !c.before.Exists() && source.Size > 0 && m.capture.FindFileOrigin(c.after.Path).Matches(m.getSavedDirectoryID(source.Path))
 }
 
-// hasContentOfMoveSource reports whether entry has the bytes, if any, of a file that both sides deleted.
-func (m *merger) hasContentOfMoveSource(entry manifest.Entry) bool {
-	return entry.Size > 0 && len(m.getMoveSources()[getContentKey(entry)]) > 0
-}
-
-// mayBeEditedMove reports whether two new files may both be edits of a moved file, whose lines a union would double.
-func (m *merger) mayBeEditedMove(ourContent, theirContent []byte) bool {
+// isMoveTarget reports whether a side has moved a non-empty source to the path of c. For a path that existed, equal bytes alone do not count.
+func (m *merger) isMoveTarget(c change, upstream manifest.Entry) bool {
 	if len(m.getMoveSources()) == 0 {
 		return false
 	}
+	origin := m.capture.FindFileOrigin(c.after.Path)
+	for _, sources := range m.getMoveSources() {
+		for _, source := range sources {
+			isUnchanged := func(target manifest.Entry) bool {
+				return slices.Equal(source.Chunks, target.Chunks) && (!c.before.Exists() || source.ModifiedNanos == target.ModifiedNanos)
+			}
+			if source.Kind == manifest.File && source.Size > 0 && (isUnchanged(c.after) || isUnchanged(upstream) || origin.Matches(m.getSavedDirectoryID(source.Path))) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayBeEditedMove reports whether both sides' files may be edits of a moved file, and not of sides.ancestor.
+// A merge would then restore the lines that one side deleted, and a union would double the others.
+func (m *merger) mayBeEditedMove(path string, sides ownSides, theirContent []byte, isUnion bool) bool {
+	isNew := !m.savedTree.Get(path).Exists()
+	if !isNew && !isUnion || !m.hasNonEmptyMoveSource() {
+		return false
+	}
 	isOurLine := map[string]bool{}
-	for line := range bytes.Lines(ourContent) {
+	for line := range bytes.Lines(sides.ours) {
 		isOurLine[string(bytes.TrimSpace(line))] = true
+	}
+	for line := range bytes.Lines(sides.ancestor) {
+		delete(isOurLine, string(bytes.TrimSpace(line)))
 	}
 	for line := range bytes.Lines(theirContent) {
 		if line = bytes.TrimSpace(line); len(line) > 0 && isOurLine[string(line)] {
 			return true
 		}
 	}
-	return false
+	return isNew
 }
 
 // listMoveTargets returns, by content, the paths at which tree gained the content of a move's source.
