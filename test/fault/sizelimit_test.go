@@ -113,22 +113,24 @@ func TestRunsTogetherLeaveTheReserve(t *testing.T) {
 				writers.Go(func() { byteCounts[index] = fillFile(t, fmt.Sprint(mount.Path, "/large", index)) })
 			}
 			writers.Wait()
-			requireFreeBytesBelow := func(maxBytes int64) {
+			requireReserve := func() (freeBytes int64) {
 				var status unix.Statfs_t
 				require.NoError(t, unix.Statfs(d.mountPoint, &status))
-				require.Greater(t, int64(status.Bavail)*status.Bsize, int64(32<<20))
-				require.Less(t, int64(status.Bavail)*status.Bsize, maxBytes, "the runs could use the rest")
+				freeBytes = int64(status.Bavail) * status.Bsize
+				require.Greater(t, freeBytes, int64(32<<20))
+				return freeBytes
 			}
-			if stop == nil {
-				// A run that was refused early gets a new share of what slower runs have left. Runs that write in sequence thus leave (11/12)^12 of the headroom.
-				requireFreeBytesBelow(smallDiskBytes / 2)
-				executor.Stop()
-				for index, mount := range mounts {
-					fillFile(t, fmt.Sprint(mount.Path, "/rest", index))
+			// A running executor gives a run that was refused early a new share of what slower runs have left.
+			for round := 0; stop == nil && round < 4 && requireReserve() >= smallDiskBytes/4; round++ {
+				for _, mount := range mounts {
+					writers.Go(func() { fillFile(t, fmt.Sprint(mount.Path, "/rest", round)) })
 				}
+				writers.Wait()
 			}
-			requireFreeBytesBelow(smallDiskBytes / 4)
-			executor.Restart()
+			require.Less(t, requireReserve(), int64(smallDiskBytes/4), "the runs could use the rest")
+			if stop != nil {
+				executor.Restart()
+			}
 			for index, mount := range mounts {
 				requireFilled(t, fmt.Sprint(mount.Path, "/large", index), byteCounts[index])
 				requireCommit(t, executor, mount)

@@ -240,12 +240,12 @@ func (m *merger) mergeFile(ctx context.Context, c change, upstream manifest.Entr
 	switch {
 	case err != nil:
 		return err
+	case ancestor.Path == path && m.isMoveTarget(c, upstream):
+		m.unresolved[path] = "one side moved a file here, and the other side's file may have another source"
+		return nil
 	case wasFile && slices.Equal(ancestor.Chunks, c.after.Chunks): // Only the mode or the name changed here.
 	case wasFile && slices.Equal(ancestor.Chunks, upstream.Chunks):
 		content = sides.ours
-	case m.isMoveTarget(c, upstream):
-		m.unresolved[path] = "one side moved a file here, and the other side's file may have another source"
-		return nil
 	default:
 		if content, err = m.mergeContent(path, sides, content); err != nil {
 			m.unresolved[path] = err.Error()
