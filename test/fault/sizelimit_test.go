@@ -81,6 +81,12 @@ func fillInodes(t *testing.T, directory string) (fileCount int) {
 	return fileCount
 }
 
+func getFreeBytes(t *testing.T, path string) int64 {
+	var status unix.Statfs_t
+	require.NoError(t, unix.Statfs(path, &status))
+	return int64(status.Bavail) * status.Bsize
+}
+
 func requireCommit(t *testing.T, executor *node, mount client.Mount) {
 	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 	require.NoError(t, err)
@@ -108,26 +114,30 @@ func TestRunsTogetherLeaveTheReserve(t *testing.T) {
 			if stop != nil {
 				stop(executor)
 			}
+			unassignedBytes := getFreeBytes(t, d.mountPoint)
+			for _, mount := range mounts {
+				unassignedBytes -= getFreeBytes(t, mount.Path)
+			}
+			require.Less(t, unassignedBytes, int64(smallDiskBytes/4), "the shares cover the rest")
 			var writers sync.WaitGroup
 			for index, mount := range mounts {
 				writers.Go(func() { byteCounts[index] = fillFile(t, fmt.Sprint(mount.Path, "/large", index)) })
 			}
 			writers.Wait()
-			requireReserve := func() (freeBytes int64) {
-				var status unix.Statfs_t
-				require.NoError(t, unix.Statfs(d.mountPoint, &status))
-				freeBytes = int64(status.Bavail) * status.Bsize
-				require.Greater(t, freeBytes, int64(32<<20))
-				return freeBytes
-			}
-			// A running executor gives a run that was refused early a new share of what slower runs have left.
-			for round := 0; stop == nil && round < 4 && requireReserve() >= smallDiskBytes/4; round++ {
-				for _, mount := range mounts {
-					writers.Go(func() { fillFile(t, fmt.Sprint(mount.Path, "/rest", round)) })
+			maxFreeBytes := int64(smallDiskBytes / 4)
+			if stop == nil {
+				// A running executor gives a run that was refused early a new share of what slower runs have left.
+				// Beside its reserve of 48 MiB, it withholds the metadata of each volume that has been synced, which is below 10 MiB.
+				maxFreeBytes = int64(48+10*len(mounts)) << 20
+				for round := range 4 {
+					for index, mount := range mounts {
+						writers.Go(func() { fillFile(t, fmt.Sprint(mount.Path, "/rest", index, "-", round)) })
+					}
+					writers.Wait()
 				}
-				writers.Wait()
 			}
-			require.Less(t, requireReserve(), int64(smallDiskBytes/4), "the runs could use the rest")
+			require.Greater(t, getFreeBytes(t, d.mountPoint), int64(32<<20))
+			require.Less(t, getFreeBytes(t, d.mountPoint), maxFreeBytes, "the runs could use the rest")
 			if stop != nil {
 				executor.Restart()
 			}
