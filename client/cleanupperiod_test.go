@@ -133,17 +133,21 @@ func TestCleanupCallsShareOneGracePeriod(t *testing.T) {
 		})
 		checkOverrun(executor, 0, func(ctx context.Context, c *Client) {
 			_, err := c.Mount(ctx, "ws", directory, MountOptions{})
+			assert.ErrorIs(t, err, ErrOutcomeUnknown)
 			assert.ErrorContains(t, err, directory)
 		})
-		callRun := func(ctx context.Context, c *Client) {
+		callRun := func(ctx context.Context, c *Client) error {
 			result, err := c.Run(ctx, "ws", RunOptions{ScratchDirectory: directory, DiscardOnFailure: true}, func(ctx context.Context, _ Mount) error {
 				<-ctx.Done()
 				return ctx.Err()
 			})
 			assert.NotEmpty(t, result.KeptPath)
 			assert.ErrorContains(t, err, result.KeptPath)
+			return err
 		}
-		checkOverrun(executor, 2, callRun)
-		checkOverrun(mountingExecutor{executor}, 2, callRun)
+		checkOverrun(executor, 2, func(ctx context.Context, c *Client) { assert.ErrorIs(t, callRun(ctx, c), ErrUnavailable) })
+		checkOverrun(mountingExecutor{executor}, 2, func(ctx context.Context, c *Client) {
+			assert.ErrorIs(t, callRun(ctx, c), context.DeadlineExceeded)
+		})
 	}
 }
