@@ -394,3 +394,26 @@ func TestPathAboveTheLengthLimitLeavesTornFilesMarked(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestConfirmationAfterAnAppendOutlastsAMetadataChange(t *testing.T) {
+	// wait_for_tick returns once the file system's clock has advanced.
+	const defineWait = `wait_for_tick() { clock=$(mktemp -p .); start=$(stat -c %z $clock); ` +
+		`until [ "$(stat -c %z $clock)" != "$start" ]; do touch $clock; done; rm $clock; }; `
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		f := newDiskFixture(t, backend, "ext4")
+		path := f.mountOnDisk("run")
+		f.runScript(path, "seq 9999 | head -c 8192 | tee mode name old-times touched; sync -f .")
+		f.cutPower()
+		f.reboot()
+		_, err := f.commit(path) // It waits for the recovery.
+		require.ErrorIs(t, err, client.ErrBaseDamaged)
+		f.runScript(path, defineWait+"echo a | tee -a mode name old-times touched; wait_for_tick; touch -a mode name; touch touched; "+
+			"touch -m -d 2001-01-01 deleted; touch -r deleted old-times; wait_for_tick; chmod +x mode touched; mv name renamed")
+		_, err = f.commit(path)
+		require.ErrorContains(t, err, `"old-times" may be incomplete, and so may 1 other file(s), such as ["touched"]`)
+		f.runScript(path, "rm old-times touched")
+		_, err = f.commit(path)
+		require.NoError(t, err)
+		f.runScript(path, "diff -r . "+f.mountHead())
+	})
+}

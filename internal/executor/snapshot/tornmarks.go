@@ -31,6 +31,7 @@ const (
 	tornMarksName        = "torn-files.json"
 	tornMetadataName     = "torn-metadata.json"
 	tornScanName         = "torn-scan.json"
+	tornPartialScanName  = "torn-partial-scan.json"
 	tornConfirmationName = "torn-confirmation.json"
 )
 
@@ -41,6 +42,8 @@ type tornState struct {
 	metadata     map[uint64]tornMetadata
 	// scannedNanos and confirmedNanos are the ends of the last LossIntervals that ScanTornFiles has finished, and that a caller has confirmed.
 	scannedNanos, confirmedNanos int64
+	// partlyScannedNanos is like scannedNanos, for a scan that has marked all files but the entries that it could not capture.
+	partlyScannedNanos int64
 }
 
 // tornMetadata is the metadata that a write or `touch -a` changes, and a rename, link, chown or chmod does not.
@@ -60,15 +63,22 @@ func newTornMetadata(descriptor int, stat *unix.Stat_t, hasSentinel bool) tornMe
 }
 
 // isConfirmedBy reports whether the file was replaced, truncated or given to `touch -a`. changedNanos is the ctime that belongs to current.
-func (m tornMetadata) isConfirmedBy(current tornMetadata, changedNanos int64) bool {
+// No write since the mark has an mtime before lossNanos.
+func (m tornMetadata) isConfirmedBy(current tornMetadata, changedNanos, lossNanos int64) bool {
 	isTruncated := current.Size < m.Size || m.HasSentinel && !current.HasSentinel
 	// If both times are new, one call may have set both, unless the last change of the inode set the atime alone.
 	isAccessTimeSetAlone := current.ModifiedNanos == m.ModifiedNanos || current.AccessedNanos == changedNanos && current.ModifiedNanos != changedNanos
-	return current.BirthNanos != m.BirthNanos || isTruncated || current.AccessedNanos != m.AccessedNanos && isAccessTimeSetAlone
+	// An append explains the new mtime, so a later atime counts also after a rename or chmod has advanced the ctime.
+	isAppended := current.Size > m.Size && current.ModifiedNanos >= lossNanos
+	isAccessTimeSetLater := isAppended && current.ModifiedNanos < current.AccessedNanos && current.AccessedNanos <= changedNanos
+	return current.BirthNanos != m.BirthNanos || isTruncated || current.AccessedNanos != m.AccessedNanos && (isAccessTimeSetAlone || isAccessTimeSetLater)
 }
 
 func (t *tornState) getFieldsByFileName() map[string]any {
-	return map[string]any{tornMarksName: &t.changedNanos, tornMetadataName: &t.metadata, tornScanName: &t.scannedNanos, tornConfirmationName: &t.confirmedNanos}
+	return map[string]any{
+		tornMarksName: &t.changedNanos, tornMetadataName: &t.metadata,
+		tornScanName: &t.scannedNanos, tornPartialScanName: &t.partlyScannedNanos, tornConfirmationName: &t.confirmedNanos,
+	}
 }
 
 // loadTornState needs the mutex.
@@ -137,7 +147,7 @@ func (s *Scanner) checkTornMark(n *node, path string) bool {
 	if hasSentinel, err := hasSentinelExtent(descriptor); err == nil && !hasSentinel {
 		current.HasSentinel = false
 	}
-	if !marked.isConfirmedBy(current, convertToNanos(stat.Ctim)) {
+	if !marked.isConfirmedBy(current, convertToNanos(stat.Ctim), max(changedNanos, s.findLastLossNanos())) {
 		s.torn.metadata[stat.Ino] = current
 		return true
 	}
@@ -190,8 +200,10 @@ func (s *Scanner) scanTornFiles(ctx context.Context, savedTrees []manifest.Tree)
 	defer capture.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A run can change the ctimes in a copy during the capture.
-	intervals := append(slices.Clone(s.LossIntervals), LossInterval{StartNanos: s.createdNanos, EndNanos: math.MaxInt64})
+	intervals := slices.Clone(s.LossIntervals)
+	if s.torn.partlyScannedNanos < s.findLastLossNanos() { // A run can change the ctimes of unmarked files in a copy during the capture.
+		intervals = append(intervals, LossInterval{StartNanos: s.createdNanos, EndNanos: math.MaxInt64})
+	}
 	torn := map[string]*node{}
 	for _, saved := range savedTrees {
 		check := s.newTornCheck(saved, capture.Tree, intervals)
@@ -202,8 +214,12 @@ func (s *Scanner) scanTornFiles(ctx context.Context, savedTrees []manifest.Tree)
 			}
 		}
 	}
-	if err := errors.Join(s.markTornFiles(torn), entryErr); err != nil {
-		return err
+	if err := s.markTornFiles(torn); err != nil {
+		return errors.Join(err, entryErr)
+	}
+	if entryErr != nil {
+		s.torn.partlyScannedNanos = s.findLastLossNanos()
+		return errors.Join(entryErr, s.storeTornState(tornPartialScanName))
 	}
 	s.torn.scannedNanos = s.findLastLossNanos()
 	return s.storeTornState(tornScanName)
