@@ -73,6 +73,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** An earlier version, or a mixture of blocks, has the same bytes and metadata as a file that the run synced, which must stay committable.
 - **Test:** `TestTornFileIsCommittedAfterAnExtension` in `test/fault`, as an expected failure.
 
+### [An append that gets `ENOSPC` confirms a torn file](bugs/failed-append-confirms-a-torn-file.md)
+
+- **Trigger:** After a power loss, `commit` refuses a file as `base_damaged`. On ext4, which each size-limited overlay uses, an append to that file reaches the size limit or a full disk. The next `commit` saves the file.
+- **Cause:** The failed write removes the [sentinel extent](bugs/torn-uncommitted-edit-is-committed.md) beyond the end of the file, as a truncation does (M32).
+- **Why no fix:** A rewrite with the same first bytes leaves the same content and times, and must stay committable. The physical address of the first block was tried as a second sign: ext4 gave a rewritten file of 1 MiB its former address in 4 of 4 trials.
+- **Test:** `TestFailedAppendConfirmsATornFile` in `test/fault`, as an expected failure.
+
 ### [A checkpointed new file is committed twice after some renames](bugs/renamed-checkpointed-change-is-committed-twice.md)
 
 - **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it.
@@ -157,6 +164,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The survivors' state is the same as if that executor had never started. The bug's file has the argument.
 - **Test:** `TestPurgeOmitsAnExecutorWhoseSessionWasLost` in `test/purge`, as an expected failure.
 
+### [The purge of a lost workspace misses content that was cached under its former name](bugs/purge-misses-a-renamed-lost-workspace.md)
+
+- **Trigger:** An executor caches a workspace, and `undelete --as` renames it through another executor, or gets no reply. `declare-lost` loses its creation. `delete --purge` of the new name has an empty `remaining`, and that cache has the content.
+- **Cause:** An executor knows only the names under which it has used a workspace, and storage has lost the rename (Q4).
+- **Why no fix:** The executor that renames a workspace now records the new name. The others would need the lost ID from it, through a record in storage and so a new format version, which was not tried.
+- **Test:** `TestPurgeOfALostWorkspaceThatWasRenamed` in `test/purge`, as an expected failure.
+
 ### [`backup verify` passes a backup with an unreadable file](bugs/earlier-restore-hides-a-salvaged-loss.md)
 
 - **Trigger:** Release 9f07e9e restored the cluster from a salvaged backup. Its later backups have no `lost_packs`, also after an upgrade.
@@ -177,6 +191,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** An executor recognizes a mount by an extended attribute of its root, which it cannot read in these cases (T4).
 - **Why no fix:** Nothing else tells another executor's copy from an ordinary directory. No fix was tried for an overlay.
 - **Test:** `TestImportFollowsALinkInAnUnmarkedMount` in `test/knownbugs`, as an expected failure.
+
+### [`touch -a` after a write does not always confirm a torn file](bugs/confirmation-after-a-write-is-lost.md)
+
+- **Trigger:** A run overwrites a refused file in place, runs `touch -a`, and then renames it or changes its mode. Or `touch -a` follows any write within one clock tick. `commit` stays `base_damaged`, and nothing is lost.
+- **Cause:** The first sequence leaves the times of a `touch -r`, and the second those of a plain `touch`. Neither of those may confirm a file (M32). Release ee6ba23 saved such a file, because any write confirmed it.
+- **Why no fix:** The fix covers an append that `touch -a` follows in a later tick, because the new size shows the write. Accepting the other cases would save torn files that nobody confirmed.
+- **Test:** `TestChmodUndoesTheConfirmationOfAnOverwrittenFile` in `test/fault`, as an expected failure.
 
 ### [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
@@ -318,7 +339,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, and until its executor has had a response from the recovered cluster.
 - A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
-- An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.
+- An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length, or [an append and a `touch -r`](bugs/confirmation-after-a-write-is-lost.md) whose reference was written after the power loss and read later.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again without a truncation, or that has no sentinel extent and does not shrink, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).

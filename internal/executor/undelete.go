@@ -26,6 +26,9 @@ func (s *service) Undelete(ctx context.Context, request *pb.UndeleteRequest) (*p
 			result, err = s.storage.Submit(ctx, command)
 		}
 	}
+	if err == nil && undeletion.GetNewName() != "" {
+		s.writer.RecordCachedName(result.GetWorkspace())
+	}
 	return result.GetWorkspace(), err
 }
 

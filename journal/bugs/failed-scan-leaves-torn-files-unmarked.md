@@ -7,3 +7,4 @@
 - **Why no fix:** The scan now skips an entry that it cannot capture, and marks the other files. Marking the rest needs a scan without paths or a manifest, which was not tried.
 - **Test:** `TestRenameConfirmsATornFileThatRecoveryCannotScan` in `test/fault`, as an expected failure.
 - **Fixed part:** One entry that the scan could not capture left every torn file of the mount unmarked. `TestPathAboveTheLengthLimitLeavesTornFilesMarked` in `test/fault` shows that. No cost is known.
+  An unfinished scan is repeated at each restart, and marked the intact files that a run wrote in a copy meanwhile. Now only the first scan that marks files suspects those that change during it (`TestRepeatedScanMarksNoFileThatIsWrittenDuringIt`).

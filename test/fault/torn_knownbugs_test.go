@@ -3,6 +3,8 @@ package fault
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,5 +31,43 @@ func TestTornFileIsCommittedAfterAnExtension(t *testing.T) {
 		}
 		require.NoError(t, err)
 		return fmt.Errorf("the head has a torn file with runs of the bytes %q", f.runScript(f.mountHead(), "tr -s on <edited"))
+	})
+}
+
+func TestFailedAppendConfirmsATornFile(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Overlay, "ext4")
+	mount, err := f.executor.Client.Mount(t.Context(), "ws", filepath.Join(f.disk.mountPoint, "run"), client.MountOptions{SizeLimit: 32 << 20})
+	require.NoError(t, err)
+	f.runScript(mount.Path, "seq 9999 | head -c 8192 >torn; sync -f .")
+	f.cutPower()
+	f.reboot()
+	_, err = f.commit(mount.Path)
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	output := f.runScript(mount.Path, "for name in filler filler torn; do LC_ALL=C cat /dev/zero 2>&1 >>$name || sync -f .; done; rm filler")
+	require.Equal(t, 3, strings.Count(output, "No space left"), output)
+	expectedfailure.Run(t, "failed-append-confirms-a-torn-file", `^the torn file was committed$`, func() error {
+		_, err := f.commit(mount.Path)
+		if errors.Is(err, client.ErrBaseDamaged) {
+			return nil
+		}
+		require.NoError(t, err)
+		return errors.New("the torn file was committed")
+	})
+}
+
+// The second chmod repeats until the file system's clock has advanced.
+func TestChmodUndoesTheConfirmationOfAnOverwrittenFile(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	path := f.mountOnDisk("run")
+	f.runScript(path, "seq 9999 | head -c 8192 >torn; sync -f .")
+	f.cutPower()
+	f.reboot()
+	_, err := f.commit(path)
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	f.runScript(path, `echo x | dd of=torn conv=notrunc status=none; touch -a torn; chmod +x torn; `+
+		`while [ "$(stat -c %x torn)" = "$(stat -c %z torn)" ]; do chmod +x torn; done`)
+	expectedfailure.Run(t, "confirmation-after-a-write-is-lost", `"torn" may be incomplete`, func() error {
+		_, err := f.commit(path)
+		return err
 	})
 }

@@ -15,9 +15,16 @@ func makeCachedNameKey(name string, workspaceID []byte) []byte {
 	return append([]byte(cachedNamePrefix+name+"\x00"), workspaceID...)
 }
 
-// AddCachedName stores record, unless its name and workspace are stored with the same fence index.
+// AddCachedName durably stores record, unless its name and workspace are stored with the same fence index.
 func (s *Store) AddCachedName(record *pb.CachedName) error {
-	key, stored := makeCachedNameKey(record.GetName(), record.GetWorkspaceId()), &pb.CachedName{}
+	key := makeCachedNameKey(record.GetName(), record.GetWorkspaceId())
+	// A write is readable before it is synced, so a concurrent call must wait for it.
+	_, err, _ := s.cachedNameWrites.Do(string(key), func() (any, error) { return nil, s.writeCachedName(key, record) })
+	return err
+}
+
+func (s *Store) writeCachedName(key []byte, record *pb.CachedName) error {
+	stored := &pb.CachedName{}
 	value, err := s.get(key)
 	if value != nil && proto.Unmarshal(value, stored) == nil && stored.GetFenceIndex() == record.GetFenceIndex() {
 		return nil
@@ -25,7 +32,7 @@ func (s *Store) AddCachedName(record *pb.CachedName) error {
 	if err := cmp.Or(err, s.CheckSpace(0)); err != nil {
 		return err
 	}
-	return s.write(Deferred, func(batch *pebble.Batch) error { return setMessage(batch, key, record) })
+	return s.write(Synced, func(batch *pebble.Batch) error { return setMessage(batch, key, record) })
 }
 
 // ListCachedNames returns the record of each workspace that had this name.

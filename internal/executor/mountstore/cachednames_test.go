@@ -32,3 +32,18 @@ func TestCachedNamesAreListedByExactNameAndPruned(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, mounts)
 }
+
+// freeSpaceFS reports free space, which a vfs.MemFS does not.
+type freeSpaceFS struct{ vfs.FS }
+
+func (freeSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30}, nil
+}
+
+func TestCachedNameSurvivesACrash(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	require.NoError(t, openStore(t, freeSpaceFS{filesystem}, "state").AddCachedName(&pb.CachedName{Name: "a", WorkspaceId: []byte{1}}))
+	records, err := openStore(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), "state").ListCachedNames("a")
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+}

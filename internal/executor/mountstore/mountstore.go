@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -68,6 +69,8 @@ type Store struct {
 	database   *mirroredDatabase
 	filesystem vfs.FS
 	directory  string
+
+	cachedNameWrites singleflight.Group
 
 	// closing keeps the timer's Sync and Close apart.
 	closing sync.RWMutex
