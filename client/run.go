@@ -372,6 +372,8 @@ func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) 
 	request := &pb.UnmountRequest{Directory: []byte(path), Discard: options.Discard}
 	if options.Discard {
 		request.MountId = r.mounts[path].ID // The executor then completes the call after the grace period too.
+	} else {
+		request.UnlessUnreported = r.result.Generation == 0 // The work may have failed without the result of its own commit.
 	}
 	if _, err := mutate(ctx, r.client, r.client.service.Unmount, request); err != nil {
 		return err

@@ -137,11 +137,11 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 		case err != nil:
 			return err
 		case errors.Is(ctx.Err(), context.DeadlineExceeded):
-			return apierror.New(apierror.Unavailable, "the command exceeded --timeout %s, and nothing was committed", a.timeout)
+			return apierror.New(apierror.Unavailable, "the command exceeded --timeout %s, so run made no commit", a.timeout)
 		case interrupt != nil:
-			return apierror.New(apierror.CommandFailed, "%w, and nothing was committed", interrupt)
+			return apierror.New(apierror.CommandFailed, "%w, so run made no commit", interrupt)
 		case exitCode != 0:
-			return apierror.New(apierror.CommandFailed, "the command exited with code %d, and nothing was committed", exitCode)
+			return apierror.New(apierror.CommandFailed, "the command exited with code %d, so run made no commit", exitCode)
 		}
 		return nil
 	})

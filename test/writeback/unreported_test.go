@@ -493,3 +493,18 @@ func TestRunCommitsAfterAnInterruptedCommitOfItsWork(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "run", w.readLog()[0].RequestID)
 }
+
+func TestFailedRunKeepsTheUnreportedCommitOfItsWork(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	lossyClient, w := newClientWithoutReplies(t, cluster), newWorkspace(t, cluster, "")
+	result, err := w.getClient(0).Run(t.Context(), w.name, client.RunOptions{ScratchDirectory: cluster.NewDirectory()}, func(_ context.Context, mount client.Mount) error {
+		(&run{Mount: mount, t: t}).execute("echo 1 > output").commitWithoutReply(lossyClient, plain)
+		return context.DeadlineExceeded
+	})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.NotEmpty(t, result.KeptPath)
+	commit, err := w.getClient(0).Commit(t.Context(), result.KeptPath, plain)
+	require.NoError(t, err)
+	require.True(t, commit.Changed)
+}
