@@ -192,6 +192,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Nothing else tells another executor's copy from an ordinary directory. No fix was tried for an overlay.
 - **Test:** `TestImportFollowsALinkInAnUnmarkedMount` in `test/knownbugs`, as an expected failure.
 
+### [Preconditions from before a rebase conflict with the mount's own commit](bugs/rebased-precondition-names-an-own-commit.md)
+
+- **Trigger:** A mount commits, and its next commit has preconditions and exits 76. The mount is rebased while the head is its own commit. The repeat exits 3, and names the root and that generation.
+- **Cause:** Any rebase refuses an open request that has preconditions. If they hold, the conflict names the root's newest change (X10).
+- **Why no fix:** The fix covers the required paths. Accepting the request needs proof that the rebase brought in no other commit, which was not tried.
+- **Test:** `TestConflictOfRebasedPreconditionsIgnoresOwnCommits` in `test/writeback`, whose last case is an expected failure.
+
 ### [`touch -a` after a write does not always confirm a torn file](bugs/confirmation-after-a-write-is-lost.md)
 
 - **Trigger:** A run overwrites a refused file in place, runs `touch -a`, and then renames it or changes its mode. Or `touch -a` follows any write within one clock tick. `commit` stays `base_damaged`, and nothing is lost.

@@ -912,8 +912,10 @@ type OpenRequest struct {
 	HasInheritedKey bool `protobuf:"varint,4,opt,name=has_inherited_key,json=hasInheritedKey,proto3" json:"has_inherited_key,omitempty"`
 	// The executor never received the request, and its client could not record its conditions.
 	HasUnknownConditions bool `protobuf:"varint,5,opt,name=has_unknown_conditions,json=hasUnknownConditions,proto3" json:"has_unknown_conditions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For each of its preconditions that covers a commit of a mount which a rebase has replaced, the newest such generation.
+	OwnChanges    []*Precondition `protobuf:"bytes,6,rep,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenRequest) Reset() {
@@ -979,6 +981,13 @@ func (x *OpenRequest) GetHasUnknownConditions() bool {
 		return x.HasUnknownConditions
 	}
 	return false
+}
+
+func (x *OpenRequest) GetOwnChanges() []*Precondition {
+	if x != nil {
+		return x.OwnChanges
+	}
+	return nil
 }
 
 type CommitState struct {
@@ -1380,13 +1389,15 @@ const file_mount_proto_rawDesc = "" +
 	"\x11skippable_digests\x18\x05 \x03(\fR\x10skippableDigests\x12\x1d\n" +
 	"\n" +
 	"is_skipped\x18\x06 \x01(\bR\tisSkipped\x12>\n" +
-	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\"\xfc\x01\n" +
+	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\"\xb6\x02\n" +
 	"\vOpenRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
 	"\bconflict\x18\x03 \x01(\v2\x10.snapws.v1.ErrorR\bconflict\x12*\n" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
-	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\"\xda\x04\n" +
+	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x128\n" +
+	"\vown_changes\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\n" +
+	"ownChanges\"\xda\x04\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1456,6 +1467,7 @@ var file_mount_proto_goTypes = []any{
 	(*PathRules)(nil),             // 21: snapws.v1.PathRules
 	(*Error)(nil),                 // 22: snapws.v1.Error
 	(*CommitRequest)(nil),         // 23: snapws.v1.CommitRequest
+	(*Precondition)(nil),          // 24: snapws.v1.Precondition
 }
 var file_mount_proto_depIdxs = []int32{
 	14, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
@@ -1481,19 +1493,20 @@ var file_mount_proto_depIdxs = []int32{
 	23, // 20: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
 	23, // 21: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
 	22, // 22: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	2,  // 23: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	6,  // 24: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	7,  // 25: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	6,  // 26: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	10, // 27: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	9,  // 28: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
-	7,  // 29: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
-	6,  // 30: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 23: snapws.v1.OpenRequest.own_changes:type_name -> snapws.v1.Precondition
+	2,  // 24: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	6,  // 25: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	7,  // 26: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	6,  // 27: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	10, // 28: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	9,  // 29: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
+	7,  // 30: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
+	6,  // 31: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }

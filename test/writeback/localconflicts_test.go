@@ -1,11 +1,14 @@
 package writeback
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -77,5 +80,47 @@ func TestConflictOfPreconditionsFromBeforeARebase(t *testing.T) {
 		r.rebase(client.RebaseOptions{})
 		require.True(t, r.commit(plain).Replayed)
 		r.failCommit(plain, client.ErrAlreadyExists)
+	})
+}
+
+func TestConflictOfRebasedPreconditionsIgnoresOwnCommits(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
+	droppingClient := newClientWithoutExecutor(t, cluster)
+	options := client.CommitOptions{RequestID: "job", RequireUnchanged: []string{"input", "own", "data/*.txt"}}
+	for name, c := range map[string]struct{ earlier, later, expectedPath string }{
+		"unrelated change":             {"echo 1 > other", "echo 2 > other", ""},
+		"change before the own commit": {"echo 2 > input", "echo 2 > other", "input"},
+		"change after the own commit":  {"echo 1 > other", "echo 3 > own", "own"},
+	} {
+		for _, isLive := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, live=%t", name, isLive), func(t *testing.T) {
+				w := newWorkspace(t, cluster, "mkdir data; echo 1 | tee input own data/a.txt")
+				var mountOptions client.MountOptions
+				if isLive {
+					mountOptions = client.MountOptions{Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path}
+				}
+				r := w.mountWith(0, mountOptions).execute("echo 2 | tee own data/a.txt")
+				w.mount(0, c.earlier).commit(client.CommitOptions{Author: "upstream"})
+				r.commit(plain)
+				r.execute("echo result > output").commitWithoutReply(droppingClient, options)
+				w.mount(0, c.later).commit(client.CommitOptions{Author: "upstream"})
+				r.rebase(client.RebaseOptions{Live: isLive})
+				conflicts := r.failCommit(plain, client.ErrConflict).Conflicts
+				require.Len(t, conflicts, 1)
+				require.Equal(t, []string{c.expectedPath, "upstream"}, []string{conflicts[0].Path, conflicts[0].Author})
+				w.mount(0, "echo rerun > output").failCommit(options, client.ErrConflict)
+			})
+		}
+	}
+	t.Run("no other commit", func(t *testing.T) {
+		r := newWorkspace(t, cluster, "echo 1 > input").mount(0, "echo 2 > input")
+		r.commit(plain)
+		r.execute("echo result > output").commitWithoutReply(droppingClient, guardedJob)
+		r.rebase(client.RebaseOptions{})
+		expectedfailure.Run(t, "rebased-precondition-names-an-own-commit", `has been rebased onto 2 since`, func() error {
+			_, err := r.client.Commit(t.Context(), r.Path, guardedJob)
+			return err
+		})
 	})
 }

@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/id"
+	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/internal/format/pathglob"
 	"github.com/quillfern/snapws/proto/pb"
 )
 
@@ -65,7 +70,19 @@ func (c *commit) checkRebasedPreconditions(ctx context.Context) error {
 	for _, precondition := range preconditions {
 		precondition.BaseGeneration = open.GetShownGeneration()
 	}
-	// Storage takes no base before a mount's generation.
+	if uint64(c.getGeneration()) <= open.GetShownGeneration() { // After a live rebase, storage still knows this mount's own commits.
+		if result, err := c.recordConflict(ctx, c.mountID, preconditions); result != nil || err != nil {
+			return cmp.Or(err, apierror.FromProto(result.GetError()))
+		}
+	}
+	// Storage takes no base before a mount's generation, and the own commits are foreign to the new mount that pins it.
+	ownGenerations := map[scope]uint64{}
+	for _, own := range open.GetOwnChanges() {
+		ownGenerations[scope{string(own.GetPath()), own.GetGlob()}] = own.GetBaseGeneration()
+	}
+	for _, precondition := range preconditions {
+		precondition.BaseGeneration = max(precondition.BaseGeneration, ownGenerations[scope{string(precondition.GetPath()), precondition.GetGlob()}])
+	}
 	mountID := id.New[id.Mount]()
 	c.session.Hold(mountID)
 	defer c.session.CloseMount(mountID)
@@ -79,6 +96,34 @@ func (c *commit) checkRebasedPreconditions(ctx context.Context) error {
 		return cmp.Or[error](err, c.newRebasedError(open))
 	}
 	return apierror.FromProto(result.GetError())
+}
+
+// addOwnChanges returns open, which may be nil, with the OwnChanges of this mount.
+func (l *CommitState) addOwnChanges(open *pb.OpenRequest) *pb.OpenRequest {
+	if !hasPreconditions(open.GetRequest()) || l.hasRebasedPreconditions(open) {
+		return open
+	}
+	open = proto.CloneOf(open)
+	scopes, _ := resolveRequiredPaths(l.savedTree, l.savedTree, open.GetRequest().GetRequireUnchanged()) // The commit reports a path that does not resolve.
+	for _, covered := range scopes {
+		var newest manifest.Generation
+		glob, prefix := pathglob.New(covered.glob), manifest.GetPrefix(covered.path)
+		for path, saved := range l.saved {
+			if saved.baseGeneration <= newest {
+				continue
+			}
+			for candidate := range manifest.Ancestors(path + "/") {
+				relative, isBelow := strings.CutPrefix(candidate, prefix)
+				if covered.glob == "" && candidate == covered.path || covered.glob != "" && isBelow && glob.Match(relative) {
+					newest = saved.baseGeneration
+				}
+			}
+		}
+		if newest > 0 {
+			open.OwnChanges = append(open.OwnChanges, &pb.Precondition{Path: []byte(covered.path), Glob: covered.glob, BaseGeneration: uint64(newest)})
+		}
+	}
+	return open
 }
 
 func (l *CommitState) hasRebasedPreconditions(open *pb.OpenRequest) bool {

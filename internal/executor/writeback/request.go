@@ -278,6 +278,7 @@ func (l *CommitState) openRequest(request *pb.CommitRequest, shownGeneration uin
 		state.LastAcknowledgementId = request.GetAcknowledgementId()
 	}
 	state.OpenRequest = &pb.OpenRequest{Request: options, ShownGeneration: shownGeneration, HasInheritedKey: hasInheritedKey}
+	state.OpenRequest.OwnChanges = l.state.GetOpenRequest().GetOwnChanges()
 	if proto.Size(options) == 0 {
 		l.state, l.isRequestUnstored = state, l.isRequestUnstored || l.state.GetOpenRequest() == nil
 		return nil
@@ -349,7 +350,8 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 	if old.GetOpenRequest() == nil && old.GetUnreported() == nil && old.GetSuperseding() == nil {
 		return nil
 	}
-	state.OpenRequest, state.Unreported, state.Superseding = old.GetOpenRequest(), old.GetUnreported(), narrowSuperseding(old.GetSuperseding(), plan.Changes)
+	state.OpenRequest = previous.addOwnChanges(old.GetOpenRequest())
+	state.Unreported, state.Superseding = old.GetUnreported(), narrowSuperseding(old.GetSuperseding(), plan.Changes)
 	state.LastAcknowledgementId = old.GetLastAcknowledgementId()
 	return l.update(mountstore.Update{State: state}, mountstore.Synced)
 }
