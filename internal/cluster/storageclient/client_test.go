@@ -35,6 +35,8 @@ type fakeCluster struct {
 	linearizablePollCount atomic.Int64
 	// lossReporterID sets may_have_lost_chunks in a linearizable status.
 	lossReporterID atomic.Uint64
+	// pollRefuserID fails each linearizable status.
+	pollRefuserID atomic.Uint64
 }
 
 type fakeNode struct {
@@ -62,6 +64,9 @@ func (n fakeNode) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRe
 	response := &pb.GetNodeStatusResponse{LeaderId: leaderID, Term: leaderID, Node: status}
 	if request.GetIsLinearizable() {
 		n.cluster.linearizablePollCount.Add(1)
+		if n.cluster.pollRefuserID.Load() == n.nodeID {
+			return nil, apierror.New(apierror.Unavailable, "node %d has no read index", n.nodeID)
+		}
 		response.MayHaveLostChunks = n.cluster.lossReporterID.Load() == n.nodeID
 	}
 	return response, n.waitIfSilent(ctx)

@@ -10,7 +10,7 @@ import (
 )
 
 // discoverLoss updates MayHaveLostChunks before format version 3, because a leader of an earlier release reports no loss.
-// declare-lost changes the membership, so it polls the nodes once for each membershipChangeIndex.
+// declare-lost changes the membership, so one conclusive poll of the nodes suffices for each membershipChangeIndex.
 func (c *Client) discoverLoss(ctx context.Context, membershipChangeIndex uint64) {
 	c.mutex.Lock()
 	isKnown := c.mayHaveLostChunks || c.formatVersion >= format.StateVersion3 || c.lossPollIndex == membershipChangeIndex
@@ -21,32 +21,38 @@ func (c *Client) discoverLoss(ctx context.Context, membershipChangeIndex uint64)
 	select {
 	case <-ctx.Done():
 	case <-c.lossPolls.DoChan(strconv.FormatUint(membershipChangeIndex, 10), func() (any, error) {
-		c.pollUpgradedNode(context.WithoutCancel(ctx))
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.lossPollIndex = membershipChangeIndex
+		if c.pollUpgradedNode(context.WithoutCancel(ctx)) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.lossPollIndex = membershipChangeIndex
+		}
 		return struct{}{}, nil
 	}):
 	}
 }
 
 // pollUpgradedNode asks every node for its status, until one that supports format version 3 has answered, or for at most pollTimeout.
-func (c *Client) pollUpgradedNode(ctx context.Context) {
+// The poll is conclusive if such a node has answered, or every node has.
+func (c *Client) pollUpgradedNode(ctx context.Context) (isConclusive bool) {
 	c.mutex.Lock()
 	nodes := slices.Clone(c.nodes)
 	c.mutex.Unlock()
-	isUpgraded := make(chan bool, len(nodes))
+	statuses := make(chan *pb.GetNodeStatusResponse, len(nodes))
 	for _, target := range nodes {
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 			defer cancel()
 			status, _ := c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{IsLinearizable: true}) // An error leaves status nil.
-			isUpgraded <- status.GetNode().GetSupportedFormatVersion() >= format.StateVersion3
+			statuses <- status
 		}()
 	}
+	isConclusive = true
 	for range nodes {
-		if <-isUpgraded {
-			return
+		status := <-statuses
+		if status.GetNode().GetSupportedFormatVersion() >= format.StateVersion3 {
+			return true
 		}
+		isConclusive = isConclusive && status != nil
 	}
+	return isConclusive
 }

@@ -26,3 +26,16 @@ func TestMountDiscoversALossUnderALeaderOfAnEarlierRelease(t *testing.T) {
 	openMount()
 	require.True(t, cluster.client.MayHaveLostChunks())
 }
+
+func TestMountRepeatsAFailedLossPoll(t *testing.T) {
+	cluster := startFakeCluster(t, nil)
+	cluster.client.membershipIndex = 9 // A stale membership would start a poll of a random node.
+	cluster.membershipChangeIndex.Store(9)
+	cluster.lossReporterID.Store(3)
+	for _, refuserID := range []uint64{3, 0} {
+		cluster.pollRefuserID.Store(refuserID)
+		_, err := cluster.client.Submit(t.Context(), &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{}}})
+		require.NoError(t, err)
+		require.Equal(t, refuserID == 0, cluster.client.MayHaveLostChunks())
+	}
+}
