@@ -114,6 +114,7 @@ func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
 			{"touch x y; echo secret > a; echo 1 > b", "mv a x; mv b y", "mv a x; mv b y; echo redacted > x; echo 2 > y"},
 			{"echo 1 > x; seq 3 > a", "mv a x", "mv a x; sed -i 2d x"},
 			{"echo 1 > x; seq 3 > a", "mv a x; echo more >> x", "mv a x; sed -i 2d x"},
+			{"echo secret > a", "mv a x; sed -i.bak s/t/t/ x; echo more >> x", "mv a x; sed -i.bak s/secret/redacted/ x"},
 			{"echo secret > a", "mv a x; echo more >> x", "mv a x; sed -i.bak s/secret/redacted/ x"},
 		} {
 			w := newWorkspace(t, cluster, c.base)
@@ -121,5 +122,15 @@ func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
 			w.change(c.upstream)
 			require.Contains(t, listConflictPaths(r.failCommit(union, client.ErrConflict)), "x", c)
 		}
+	})
+}
+
+func TestSameMoveDoesNotBlockTheUnionOfNewFiles(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo task > todo")
+		r := w.mount(0, "mv todo done; echo own > memory.md")
+		w.change("mv todo done; echo upstream > memory.md")
+		r.commit(union)
+		require.Equal(t, files{"done": "task\n", "memory.md": "upstream\nown\n"}, w.readHead())
 	})
 }
