@@ -498,7 +498,8 @@ func TestFailedRunKeepsTheUnreportedCommitOfItsWork(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{})
 	lossyClient, w := newClientWithoutReplies(t, cluster), newWorkspace(t, cluster, "")
-	result, err := w.getClient(0).Run(t.Context(), w.name, client.RunOptions{ScratchDirectory: cluster.NewDirectory()}, func(_ context.Context, mount client.Mount) error {
+	options := client.RunOptions{ScratchDirectory: cluster.NewDirectory()}
+	result, err := w.getClient(0).Run(t.Context(), w.name, options, func(_ context.Context, mount client.Mount) error {
 		(&run{Mount: mount, t: t}).execute("echo 1 > output").commitWithoutReply(lossyClient, plain)
 		return context.DeadlineExceeded
 	})
