@@ -78,11 +78,12 @@ func (s *service) listPatchChanges(ctx context.Context, p *pin, request *pb.Diff
 		return nil, nil, fmt.Errorf("storage sent other paths for the difference of generations %d than for its inverse", generations)
 	}
 	for index, after := range sides[1] {
-		if before := sides[0][index]; gitpatch.IsInGitDirectory(after.Path) {
-			kind := manifest.NewPathChange(nil, before.Exists(), after.Exists()).GetKind()
-			preamble = fmt.Appendf(preamble, "In a Git directory, and not in this patch: %s %s\n", kind, gitpatch.QuotePath(after.Path))
+		change := gitpatch.Change{Before: gitpatch.Side{Entry: sides[0][index]}, After: gitpatch.Side{Entry: after}}
+		if reason := change.FindOmissionReason(); reason != "" {
+			kind := manifest.NewPathChange(nil, change.Before.Exists(), after.Exists()).GetKind()
+			preamble = fmt.Appendf(preamble, "%s, and not in this patch: %s %s\n", reason, kind, gitpatch.QuotePath(after.Path))
 		} else {
-			changes = append(changes, gitpatch.Change{Before: gitpatch.Side{Entry: before}, After: gitpatch.Side{Entry: after}})
+			changes = append(changes, change)
 		}
 	}
 	return changes, preamble, nil

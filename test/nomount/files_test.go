@@ -87,6 +87,7 @@ func TestFiles(t *testing.T) {
 	runSubtests(t, testcluster.Config{}, map[string]func(*testing.T, *fixture){
 		"ListEqualsMount": testListEqualsMount, "ReadRanges": testReadRanges, "Put": testPut, "PutFollowsPathRules": testPutFollowsPathRules,
 		"PutRefusesBadInput": testPutRefusesBadInput, "CommandLine": testFileCommands,
+		"UnchangedPutChecksItsGroup": testUnchangedPutChecksItsGroup, "PatchOfReservedNames": testPatchOfReservedNames,
 		"PatchOfOddChanges": testPatchOfOddChanges, "PatchOfRandomEdits": testPatchOfRandomEdits, "PatchOfOtherFiles": testPatchOfOtherFiles,
 		"TarFormats": testTarFormats, "TarMembers": testTarMembers, "TarRefusals": testTarRefusals,
 	})
@@ -184,6 +185,35 @@ func testPutFollowsPathRules(t *testing.T, f *fixture) {
 	result := f.requirePut("scratch.tmp", "x", 1)
 	assert.False(t, result.Changed)
 	assert.Len(t, result.Skipped, 1)
+}
+
+func testUnchangedPutChecksItsGroup(t *testing.T, f *fixture) {
+	f.create(`mkdir -p {changed,added,reverted,stable}/index deleted; touch {changed,added,reverted,stable}/index/{a,b} {changed,stable}/{a,b}.shard deleted/a plain
+		sqlite3 data.db 'create table t(x)'; git init -q repository; : >repository/.git/description`)
+	_, err := f.writer.SetRules(t.Context(), f.workspace, client.PathRules{Atomic: []string{"*/index/", "*/*.shard"}})
+	require.NoError(t, err)
+	keyedOptions := client.PutOptions{BaseGeneration: 1, RequestID: "first"}
+	_, err = f.put("changed/index/a", "", keyedOptions)
+	require.NoError(t, err)
+	f.commit("echo 1 | tee {changed,reverted}/index/b added/index/c changed/b.shard stable/other; rm -r deleted; cd repository; touch f; git add f")
+	f.commit(": >reverted/index/b")
+	headGeneration := f.requirePut("data.db-wal", "1", 1).Generation
+
+	for path, content := range map[string]string{
+		"changed/index/a": "", "added/index/a": "", "reverted/index/a": "", "changed/a.shard": "", "deleted/a": "",
+		"data.db": f.runScript(t.TempDir(), "snapws cat $WS data.db"),
+	} {
+		_, err := f.put(path, content, client.PutOptions{BaseGeneration: 1})
+		assert.ErrorIs(t, err, client.ErrConflict, path)
+	}
+	for _, path := range []string{"stable/index/a", "stable/a.shard", "plain", "repository/.git/description"} {
+		assert.False(t, f.requirePut(path, "", 1).Changed, path)
+	}
+	assert.False(t, f.requirePut("changed/index/a", "", 2).Changed)
+	repeated, err := f.put("changed/index/a", "", keyedOptions)
+	require.NoError(t, err)
+	assert.True(t, repeated.Replayed)
+	assert.Equal(t, headGeneration+1, f.requirePut("plain", "1", 1).Generation, "an unchanged put must add no generation")
 }
 
 func testPutRefusesBadInput(t *testing.T, f *fixture) {

@@ -91,3 +91,19 @@ index 78981922613b2afb6025042ff6bd878ac1994e85..61780798228d17af2d34fce4cfbdf355
 b
 `, f.runScript(t.TempDir(), "snapws diff $WS 2 2 --patch; snapws diff $WS 1 2 --patch | tee patch; echo a >text; git apply --exclude binary patch; cat text"))
 }
+
+// The patch must omit exactly the paths that git add refuses, and name each of them.
+func testPatchOfReservedNames(t *testing.T, f *fixture) {
+	f.create("mkdir -p {files,links}/{.git.,GIT~1}") // The patch would name a new directory too.
+	f.commit(`for name in git~1 GIT~1/x git~2 git~10 .git./x '.Git . ' .git:stream .git.x .gitignore 'a\.git\b' 'a\git~1' '\.git' '.git\b' $'.git\n' $'\xff\\.git' \
+			.gitmodules .GitModules/x '.gitmodules .' .gitmodules:x .gitmodules./x 'a\.gitmodules' gitmod~4 gitmod~5 gi7eba~9 gi7~1000 gi7~100 '~1000000'; do
+			mkdir -p "$(dirname "files/$name")" "$(dirname "links/$name")"; echo x >"files/$name"; ln -s x "links/$name"
+		done; echo x >git~1`)
+	f.runScript(t.TempDir(), `set -o pipefail; git init -q actual; git init -q expected
+		snapws export $WS | tar -xC expected; git -C expected add -A --force --ignore-errors || test $? = 1
+		snapws diff $WS 1 2 --patch >patch; git -C actual apply --index ../patch
+		diff <(git -C actual ls-files -s) <(git -C expected ls-files -s)
+		diff <(sed -n 's/^Reserved by Git, and not in this patch: added //p' patch | sort) <(git -C expected ls-files --others | sort)
+		snapws diff $WS 2 1 --patch | git -C actual apply --index
+		test -z "$(git -C actual ls-files)"`)
+}

@@ -38,11 +38,6 @@ func IsBinary(size int64, content []byte) bool {
 	return size > MaxTextBytes || bytes.IndexByte(content[:min(len(content), ProbeBytes)], 0) >= 0
 }
 
-// IsInGitDirectory reports whether git apply would refuse a whole patch that names path.
-func IsInGitDirectory(path string) bool {
-	return strings.Contains("/"+strings.ToLower(path)+"/", "/.git/")
-}
-
 // getMode returns Git's mode, or 0 if the format has no such entry.
 func (s Side) getMode() int {
 	switch {

@@ -22,6 +22,11 @@ import (
 // recordConflict returns storage's conflict for preconditions, or for the root if those hold. mountID's generation is the default base.
 // If the request key was used before, it returns that result. It returns nil if nothing conflicts, and before version 2.
 func (c *commit) recordConflict(ctx context.Context, mountID id.Mount, preconditions []*pb.Precondition) (*pb.Result, error) {
+	return c.recordFirstConflict(ctx, mountID, preconditions, []*pb.Precondition{{}})
+}
+
+// recordFirstConflict is recordConflict for the first of preconditionLists that storage refuses.
+func (c *commit) recordFirstConflict(ctx context.Context, mountID id.Mount, preconditionLists ...[]*pb.Precondition) (*pb.Result, error) {
 	if isActive, err := c.storage.QueryActive(ctx, format.StateVersion2); !isActive {
 		return nil, err
 	}
@@ -30,7 +35,7 @@ func (c *commit) recordConflict(ctx context.Context, mountID id.Mount, precondit
 	if len(reservationID) == 0 {
 		reservationID = c.record.GetReservationId()
 	}
-	for _, sent := range [][]*pb.Precondition{preconditions, {{}}} {
+	for _, sent := range preconditionLists {
 		command := c.storage.NewCommand()
 		command.RequestKey, command.RequestDescription, command.RequestArguments = c.request.GetRequestKey(), c.requestDescription, c.listRequestArguments(c.request)
 		command.Operation = &pb.Command_Commit{Commit: &pb.Commit{

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -73,7 +75,7 @@ func (w *Writer) Put(ctx context.Context, mountID id.Mount, pinned *pb.Result, p
 		return l.base.ReadChunk(ctx, entry.GetChunk(index), buffer)
 	})
 	if tree.Get(put.File.Path).Equal(put.Base.Get(put.File.Path)) {
-		if err := l.checkUnchanged(ctx, request); err != nil {
+		if err := l.checkUnchanged(ctx, request, capture); err != nil {
 			return nil, explainPutError(request, err)
 		}
 	}
@@ -126,24 +128,48 @@ func (p Put) applyToBase(nowNanos int64) (manifest.Tree, error) {
 	return p.Base.Apply(changes), nil
 }
 
-// checkUnchanged refuses a put of the base's own content if another commit changed the path.
+// checkUnchanged refuses a put of the base's own content if another commit changed the path or its atomic group.
 // Storage gets no change to judge, and success would tell the caller that the file has this content.
-func (l *CommitState) checkUnchanged(ctx context.Context, request *pb.PutRequest) error {
-	head, err := l.readHead(ctx, []string{string(request.GetPath())})
+func (l *CommitState) checkUnchanged(ctx context.Context, request *pb.PutRequest, capture *snapshot.Capture) error {
+	path := string(request.GetPath())
+	head, err := l.readHead(ctx, []string{path})
 	if err != nil {
 		return err
 	}
-	entry := head.entries[string(request.GetPath())]
-	if uint64(entry.changedGeneration) <= request.GetBaseGeneration() {
-		return nil
+	var conflicts []*pb.Conflict
+	if entry := head.entries[path]; uint64(entry.changedGeneration) > request.GetBaseGeneration() {
+		conflicts = []*pb.Conflict{{Path: request.GetPath(), Generation: uint64(entry.changedGeneration), Author: entry.author, Labels: entry.labels}}
+	} else if uint64(head.lastGeneration) > request.GetBaseGeneration() {
+		conflicts, err = l.listGroupConflicts(ctx, path, capture)
+	}
+	if len(conflicts) == 0 {
+		return err
 	}
 	if key := request.GetRequestKey(); key != "" {
 		if first, err := l.lookUpRequest(ctx, newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)); first != nil || err != nil {
 			return err
 		}
 	}
-	conflict := &pb.Conflict{Path: request.GetPath(), Generation: uint64(entry.changedGeneration), Author: entry.author, Labels: entry.labels}
-	return &apierror.Error{Code: apierror.Conflict, Conflicts: []*pb.Conflict{conflict}}
+	return &apierror.Error{Code: apierror.Conflict, Conflicts: conflicts}
+}
+
+// listGroupConflicts returns storage's conflicts for the atomic group of path. An unchanged Git directory merges, and has none.
+func (l *CommitState) listGroupConflicts(ctx context.Context, path string, capture *snapshot.Capture) ([]*pb.Conflict, error) {
+	classifier := l.newChangeClassifier(ctx, capture)
+	group := classifier.Classify(path).Group
+	if group == nil || classifier.readErr != nil {
+		return nil, classifier.readErr
+	}
+	if _, isGit := group.FindGitDirectory(capture.Tree); isGit {
+		return nil, nil
+	}
+	c := &commit{CommitState: l, request: &pb.CommitRequest{}, capture: capture, scopes: map[scope]string{}}
+	c.addGroupScopes(group)
+	for _, covered := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
+		c.preconditions = append(c.preconditions, &pb.Precondition{Path: []byte(covered.path), Glob: covered.glob})
+	}
+	result, err := c.recordFirstConflict(ctx, l.mountID, c.preconditions)
+	return result.GetError().GetConflicts(), err
 }
 
 // explainPutError replaces the advice for a mount.
