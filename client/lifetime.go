@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -78,9 +79,17 @@ func (c *Client) sendMount(ctx context.Context, request *pb.MountRequest, option
 	return nil, newError(ErrUnavailable, "nothing is mounted at %q: %w", directory, errors.Unwrap(err))
 }
 
-// nameKeptMount returns err with the path of a mount that a canceled call may have left.
+func formatKeptMountSuffix(path string) string {
+	return fmt.Sprintf("; the mount at %q is left in place", path)
+}
+
+// nameKeptMount returns err with the path of a mount that a canceled call may have left. It names each path once.
 func nameKeptMount(err error, path string) error {
-	named := fmt.Errorf("%w; the mount at %q is left in place", err, path)
+	suffix := formatKeptMountSuffix(path)
+	if strings.Contains(err.Error(), suffix) {
+		return err
+	}
+	named := fmt.Errorf("%w%s", err, suffix)
 	if original, ok := errors.AsType[*Error](err); ok {
 		return &Error{Code: original.Code, Message: named.Error(), Conflicts: original.Conflicts, CommittedGeneration: original.CommittedGeneration, cause: named}
 	}

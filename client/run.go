@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -86,6 +87,8 @@ type RunResult struct {
 	Replayed bool `json:"replayed"`
 	// KeptPath is the mount that was left in place because it may hold unsaved work, or "".
 	KeptPath string `json:"kept_path"`
+	// LeftPaths are the mounts other than KeptPath that could not be removed. They keep their TTL, and the run's error names them too.
+	LeftPaths []string `json:"left_paths"`
 	// Conflicts are those that refused the run's commits, also if a rerun succeeded.
 	Conflicts []Conflict `json:"conflicts"`
 	// Timings has the sums of "mount", "command", "commit", "reservation" and "unmount". The executor's log divides the calls further.
@@ -94,7 +97,7 @@ type RunResult struct {
 
 // NewRunResult returns the result of a run that has not begun. Its lists marshal as [].
 func NewRunResult() RunResult {
-	return RunResult{Skipped: []SkippedPath{}, Conflicts: []Conflict{}, Timings: Timings{}}
+	return RunResult{Skipped: []SkippedPath{}, LeftPaths: []string{}, Conflicts: []Conflict{}, Timings: Timings{}}
 }
 
 // Run mounts workspace, calls work, commits if that returns nil, and unmounts. An error of work is returned as it is,
@@ -163,8 +166,6 @@ type run struct {
 	stopRenewals []func()
 	// mounts has the mount of each execution, by path.
 	mounts map[string]Mount
-	// leftPaths are the mounts beside KeptPath that could not be removed. The run's error names them, and they keep their TTL.
-	leftPaths []string
 }
 
 // addTiming counts the time since start for phase, in whole microseconds.
@@ -230,10 +231,13 @@ func (r *run) execute(ctx context.Context, contendedPaths []string, work func(co
 	r.addTiming("mount", start)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		// The work has not started, so no commit is in doubt.
-		if err := r.unmount(ctx, directory, UnmountOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+		message := err.Error()
+		if err := r.unmount(ctx, directory, UnmountOptions{}); err == nil {
+			message = strings.TrimSuffix(message, formatKeptMountSuffix(directory))
+		} else if !errors.Is(err, ErrNotFound) {
 			r.addLeftMount(directory)
 		}
-		return "", newError(ErrUnavailable, "mount %q: %w", directory, errors.New(err.Error()))
+		return "", newError(ErrUnavailable, "mount %q: %w", directory, errors.New(message))
 	}
 	if err != nil {
 		_ = os.Remove(directory + socketDirectorySuffix) // It may not exist.
@@ -341,7 +345,7 @@ func (r *run) hasChanges(ctx context.Context, path string) bool {
 // replaceKeptMount makes path the kept mount, and discards the one that it supersedes.
 func (r *run) replaceKeptMount(ctx context.Context, path string) {
 	if r.discardKeptMount(ctx); r.result.KeptPath != "" {
-		r.leftPaths = append(r.leftPaths, r.result.KeptPath)
+		r.result.LeftPaths = append(r.result.LeftPaths, r.result.KeptPath)
 	}
 	r.result.KeptPath = path
 }
@@ -351,7 +355,7 @@ func (r *run) addLeftMount(path string) {
 	if r.result.KeptPath == "" {
 		r.result.KeptPath = path
 	} else {
-		r.leftPaths = append(r.leftPaths, path)
+		r.result.LeftPaths = append(r.result.LeftPaths, path)
 	}
 }
 

@@ -42,7 +42,7 @@ func (r *run) end(ctx context.Context, err error) error {
 	if r.options.DiscardOnFailure && err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		r.discardKeptMount(ctx)
 	}
-	for _, path := range r.leftPaths {
+	for _, path := range r.result.LeftPaths {
 		if err != nil {
 			err = nameKeptMount(err, path)
 		}

@@ -21,8 +21,9 @@ import (
 type runReport struct {
 	client.RunResult
 	// CommandExitCode is that of the last execution, or null if there was none.
-	CommandExitCode *int   `json:"command_exit_code"`
-	KeptPathBase64  []byte `json:"kept_path_base64,omitempty"`
+	CommandExitCode *int     `json:"command_exit_code"`
+	KeptPathBase64  []byte   `json:"kept_path_base64,omitempty"`
+	LeftPathsBase64 [][]byte `json:"left_paths_base64,omitempty"`
 }
 
 func (a *app) newRunCommand() *cobra.Command {
@@ -149,6 +150,11 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	if !utf8.ValidString(report.KeptPath) {
 		report.KeptPathBase64 = []byte(report.KeptPath)
 	}
+	for _, path := range report.LeftPaths {
+		if !utf8.ValidString(path) {
+			report.LeftPathsBase64 = append(report.LeftPathsBase64, []byte(path))
+		}
+	}
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w\nTo get the commit's one true result, run: %s", err, formatCommitCommand(a.socket, report.KeptPath, options.Commit))
 	}
@@ -164,6 +170,11 @@ func (a *app) runInSnapshot(ctx context.Context, executor *client.Client, worksp
 	}
 	if report.KeptPath != "" {
 		fmt.Fprintf(&a.stderr, "snapws: the mount is kept at %s\n", formatPath(report.KeptPath))
+	}
+	for _, path := range report.LeftPaths {
+		if err == nil { // An error names them itself.
+			fmt.Fprintf(&a.stderr, "snapws: the mount at %s could not be removed\n", formatPath(path))
+		}
 	}
 	if err == nil && report.Replayed && !report.Changed {
 		fmt.Fprintf(&a.stderr, "snapws: an earlier request with this ID changed nothing in %s\n", escapeText(workspace))

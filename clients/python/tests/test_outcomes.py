@@ -96,6 +96,28 @@ def test_failed_rerun_without_changes_keeps_the_first_execution(client, workspac
     assert any(str(paths[1]) in note for note in failure.value.__notes__)
 
 
+def test_successful_run_names_every_remaining_mount(client, workspace):
+    paths = []
+
+    def write_with_one_conflict(mount):
+        paths.append(mount.path)
+        if len(paths) == 1:
+            change_file(client, workspace, "output")
+        write_output(mount)
+
+    def refuse_unmount(exchange):
+        if exchange._call.method == "Unmount" and len(paths) == 2:
+            raise snapws.UnavailableError("injected failure of Unmount")
+        return (yield from run_exchange(exchange))
+
+    run_exchange = _protocol._Exchange.run
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", refuse_unmount)
+        result = client.run(workspace, write_with_one_conflict, retries=1)
+    assert (result.generation, result.kept_path, result.left_paths) == (3, paths[1], paths[:1])
+    assert {mount.path for mount in client.list_mounts()} == set(paths)
+
+
 def test_rerun_keeps_the_preconditions_of_an_iterator(client, workspace):
     def work(mount):
         write_output(mount)

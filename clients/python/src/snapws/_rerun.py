@@ -182,6 +182,7 @@ class _Run:
             commit.replayed,
             self._conflicts,
             self._timings,
+            self._left_paths,
         )
 
     def _end_saved_execution(self, path: Path, commit: CommitResult) -> Operation[None]:

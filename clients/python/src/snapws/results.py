@@ -221,6 +221,8 @@ class RunResult:
     """Those that refused the commits of earlier executions."""
     timings: dict[str, float] = field(default_factory=dict, compare=False)
     """The milliseconds of mount, command, commit, reservation and unmount, summed over the executions."""
+    left_paths: list[Path] = field(default_factory=list)
+    """The mounts other than kept_path that could not be removed. They keep their TTL."""
 
 
 @dataclass(frozen=True)
