@@ -188,7 +188,8 @@ func testPutFollowsPathRules(t *testing.T, f *fixture) {
 }
 
 func testUnchangedPutChecksItsGroup(t *testing.T, f *fixture) {
-	f.create(`mkdir -p {changed,added,reverted,stable}/index deleted; touch {changed,added,reverted,stable}/index/{a,b} {changed,stable}/{a,b}.shard deleted/a plain
+	f.create(`mkdir -p {changed,added,reverted,stable}/index deleted
+		touch {changed,added,reverted,stable}/index/{a,b} {changed,stable}/{a,b}.shard deleted/a plain
 		sqlite3 data.db 'create table t(x)'; git init -q repository; : >repository/.git/description`)
 	_, err := f.writer.SetRules(t.Context(), f.workspace, client.PathRules{Atomic: []string{"*/index/", "*/*.shard"}})
 	require.NoError(t, err)

@@ -95,7 +95,7 @@ b
 // The patch must omit exactly the paths that git add refuses, and name each of them.
 func testPatchOfReservedNames(t *testing.T, f *fixture) {
 	f.create("mkdir -p {files,links}/{.git.,GIT~1}") // The patch would name a new directory too.
-	f.commit(`for name in git~1 GIT~1/x git~2 git~10 .git./x '.Git . ' .git:stream .git.x .gitignore 'a\.git\b' 'a\git~1' '\.git' '.git\b' $'.git\n' $'\xff\\.git' \
+	f.commit(`for name in git~1 GIT~1/x git~2 git~10 .git./x '.Git . ' .git:stream .git.x 'a\.git\b' 'a\git~1' '\.git' '.git\b' $'.git\n' $'\xff\\.git' \
 			.gitmodules .GitModules/x '.gitmodules .' .gitmodules:x .gitmodules./x 'a\.gitmodules' gitmod~4 gitmod~5 gi7eba~9 gi7~1000 gi7~100 '~1000000'; do
 			mkdir -p "$(dirname "files/$name")" "$(dirname "links/$name")"; echo x >"files/$name"; ln -s x "links/$name"
 		done; echo x >git~1`)

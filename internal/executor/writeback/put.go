@@ -13,6 +13,7 @@ import (
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/executor/spool"
+	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/id"
 	"github.com/quillfern/snapws/internal/format/manifest"
@@ -162,6 +163,9 @@ func (l *CommitState) listGroupConflicts(ctx context.Context, path string, captu
 	}
 	if _, isGit := group.FindGitDirectory(capture.Tree); isGit {
 		return nil, nil
+	}
+	if err := l.storage.RequireVersion(ctx, format.StateVersion2, "checking the atomic group of an unchanged put"); err != nil {
+		return nil, err
 	}
 	c := &commit{CommitState: l, request: &pb.CommitRequest{}, capture: capture, scopes: map[scope]string{}}
 	c.addGroupScopes(group)
