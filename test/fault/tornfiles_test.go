@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -293,6 +294,12 @@ func TestTornFileIsComparedWithThePendingCommit(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
 				_, err := f.executor.Client.Commit(ctx, path, client.CommitOptions{})
+				if errors.Is(err, client.ErrUnavailable) { // The executor had no free connection, and a paused node accepts none.
+					f.Storage[0].Resume()
+					_, locateErr := f.executor.Client.Locate(t.Context(), "ws")
+					require.NoError(t, locateErr)
+					f.Storage[0].Pause()
+				}
 				return strings.Contains(fmt.Sprint(err), "its result did not arrive in time") // Only the executor says so.
 			})
 			f.runScript(path, ": >notes; sync -f .")
