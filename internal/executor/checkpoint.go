@@ -63,8 +63,10 @@ func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Durati
 	}
 	defer capture.Close()
 	if skipsSaved {
-		if hasWork, err := m.commitState.HasUnsavedWork(ctx, capture); !hasWork || err != nil {
+		if hasWork, err := m.commitState.HasUnsavedWork(ctx, capture); err != nil {
 			return nil, capture.Tree, err
+		} else if !hasWork {
+			return nil, capture.Tree, m.commitState.CheckNoLostCommit(ctx)
 		}
 	}
 	hasReadFailed, err := s.findReadFailure(ctx, m.record)

@@ -1,45 +1,95 @@
 package backup_test
 
 import (
+	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
+
+type lostCommitFixture struct {
+	*testcluster.Cluster
+	t        *testing.T
+	executor *client.Client
+}
+
+func newLostCommitFixture(t *testing.T, config testcluster.Config) *lostCommitFixture {
+	t.Helper()
+	config.ExecutorCount = 1
+	cluster := testcluster.Start(t, config)
+	cluster.Create("ws", "")
+	return &lostCommitFixture{cluster, t, cluster.Executors[0].Client}
+}
+
+func (f *lostCommitFixture) createMount() string {
+	return f.Mount(f.Executors[0], "ws", client.MountOptions{}).Path
+}
+
+func (f *lostCommitFixture) resumeMount(directory string) string {
+	result, err := f.executor.Checkpoint(f.t.Context(), directory, client.CheckpointOptions{})
+	require.NoError(f.t, err)
+	return f.Mount(f.Executors[0], "ws", client.MountOptions{Checkpoint: result.ID}).Path
+}
+
+func (f *lostCommitFixture) runScript(directory, script string) string {
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(f.t, err, "%s", output)
+	return string(output)
+}
+
+func (f *lostCommitFixture) commitScript(directory, script string) {
+	f.runScript(directory, script)
+	_, err := f.executor.Commit(f.t.Context(), directory, client.CommitOptions{Merge: client.MergeUnion})
+	require.NoError(f.t, err)
+}
+
+// stopSurvivor kills the node that DeclareLost keeps, so that only the later commits are lost.
+func (f *lostCommitFixture) stopSurvivor() {
+	f.Storage[0].Restart() // It has caught up, so its log has the earlier commits.
+	f.Storage[0].Kill()
+}
+
+func (f *lostCommitFixture) expectWrongConflicts(directory, correctPaths, wrongPaths string) {
+	_, err := f.executor.Rebase(f.t.Context(), directory, client.RebaseOptions{})
+	var paths []string
+	if err != nil {
+		var failure *client.Error
+		require.ErrorAs(f.t, err, &failure)
+		for _, conflict := range failure.Conflicts {
+			paths = append(paths, conflict.Path)
+		}
+	}
+	expectedfailure.Run(f.t, "lost-commit-check-chose-wrong-paths", `^the conflicts are "`+wrongPaths+`"$`, func() error {
+		if actualPaths := strings.Join(paths, " "); actualPaths != correctPaths {
+			return fmt.Errorf("the conflicts are %q", actualPaths)
+		}
+		return nil
+	})
+}
 
 func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
 	t.Parallel()
 	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
 		t.Parallel()
-		cluster := testcluster.Start(t, testcluster.Config{Backend: backend, ExecutorCount: 1})
-		cluster.Create("ws", "")
-		ctx, executor := t.Context(), cluster.Executors[0].Client
-		createMount := func() string { return cluster.Mount(cluster.Executors[0], "ws", client.MountOptions{}).Path }
-		runScript := func(directory, script string) string {
-			command := exec.Command("sh", "-ec", script)
-			command.Dir = directory
-			output, err := command.CombinedOutput()
-			require.NoError(t, err, "%s", output)
-			return string(output)
-		}
-		commitScript := func(directory, script string) {
-			runScript(directory, script)
-			_, err := executor.Commit(ctx, directory, client.CommitOptions{Merge: client.MergeUnion})
-			require.NoError(t, err)
-		}
-		stored := createMount()
-		commitScript(stored, "mkdir deleted; echo 0 >deleted/file; echo 0 >log; echo 0 >reverted")
-		lost, merged := createMount(), createMount()
-		commitScript(lost, "echo 1 >reverted; echo 1 >stored")
-		cluster.Storage[0].Restart() // It has caught up, so its log has those commits.
-		cluster.Storage[0].Kill()
-		commitScript(lost, "rm -r deleted; mkdir new empty; echo 2 >new/kept; echo 2 >new/dropped; echo 0 >reverted; echo lost >>log")
-		commitScript(merged, "echo merged >>log")
-		cluster.DeclareLost()
-		commitScript(createMount(), "echo 3 >stored")
+		f := newLostCommitFixture(t, testcluster.Config{Backend: backend})
+		ctx, executor := t.Context(), f.executor
+		stored := f.createMount()
+		f.commitScript(stored, "mkdir deleted; echo 0 >deleted/file; echo 0 >log; echo 0 >reverted")
+		lost, merged := f.createMount(), f.createMount()
+		f.commitScript(lost, "echo 1 >reverted; echo 1 >stored")
+		f.stopSurvivor()
+		f.commitScript(lost, "rm -r deleted; mkdir new empty; echo 2 >new/kept; echo 2 >new/dropped; echo 0 >reverted; echo lost >>log")
+		f.commitScript(merged, "echo merged >>log")
+		f.DeclareLost()
+		f.commitScript(f.createMount(), "echo 3 >stored")
 
 		for _, directory := range []string{lost, merged} {
 			for _, requestID := range []string{"", "key", "key"} {
@@ -49,16 +99,61 @@ func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
 			require.ErrorIs(t, executor.Unmount(ctx, directory, client.UnmountOptions{}), client.ErrBaseExpired)
 			_, err := executor.Rebase(ctx, directory, client.RebaseOptions{Merge: client.MergeUnion})
 			require.ErrorIs(t, err, client.ErrConflict)
+			require.ErrorContains(t, err, "compare both versions before choosing")
 		}
+		result, err := executor.DrainWithCheckpoints(ctx, client.CheckpointOptions{})
+		require.ErrorIs(t, err, client.ErrBaseExpired)
+		require.Len(t, result.Failed, 2)
+		_, err = executor.SetDraining(ctx, false)
+		require.NoError(t, err)
 		require.NoError(t, executor.Unmount(ctx, stored, client.UnmountOptions{}))
 
-		_, err := executor.Rebase(ctx, lost, client.RebaseOptions{Ours: []string{"."}, Theirs: []string{"log", "new/dropped"}})
+		_, err = executor.Rebase(ctx, lost, client.RebaseOptions{Ours: []string{"."}, Theirs: []string{"log", "new/dropped"}})
 		require.NoError(t, err)
-		commitScript(lost, "true")
+		f.commitScript(lost, "true")
 		_, err = executor.Rebase(ctx, merged, client.RebaseOptions{Ours: []string{"log"}})
 		require.NoError(t, err)
-		commitScript(merged, "true")
-		require.Equal(t, "log:0\nlog:merged\nnew/kept:2\nreverted:0\nstored:3\n", runScript(createMount(), "test -d empty; test ! -e deleted; grep -r . | sort"))
+		f.commitScript(merged, "true")
+		require.Equal(t, "log:0\nlog:merged\nnew/kept:2\nreverted:0\nstored:3\n", f.runScript(f.createMount(), "test -d empty; test ! -e deleted; grep -r . | sort"))
 		require.NoError(t, executor.Unmount(ctx, lost, client.UnmountOptions{}))
 	})
+}
+
+func TestLostCommitsAreDistinguishedFromSurvivingOnes(t *testing.T) {
+	t.Parallel()
+	f := newLostCommitFixture(t, testcluster.Config{})
+	original := f.createMount()
+	f.commitScript(original, "mkdir directory; echo 0 >directory/old; echo 0 >log; echo 0 >inherited")
+	resumed := f.resumeMount(original)
+	resumedTwice, merged, deleting := f.resumeMount(resumed), f.createMount(), f.createMount()
+	f.commitScript(f.createMount(), "echo other >>log; echo other >inherited")
+	f.commitScript(merged, "echo merged >>log")
+	f.stopSurvivor()
+	f.commitScript(merged, "echo 1 >new")
+	f.commitScript(resumed, "echo 1 >resumed")
+	f.commitScript(deleting, "rm -r directory")
+	f.DeclareLost()
+	f.commitScript(f.createMount(), "echo 2 >directory/upstream")
+
+	f.expectWrongConflicts(merged, "new", "log new")
+	f.expectWrongConflicts(resumedTwice, "", "inherited log")
+	f.expectWrongConflicts(deleting, "directory directory/old directory/upstream", "directory directory/old")
+}
+
+func TestLostCommitConflictsAfterALiveRebase(t *testing.T) {
+	t.Parallel()
+	cgroup := testcluster.NewCgroup(t, 0)
+	f := newLostCommitFixture(t, testcluster.Config{})
+	f.commitScript(f.createMount(), "echo 0 >log")
+	directory := f.Mount(f.Executors[0], "ws", client.MountOptions{Cgroup: cgroup.Path}).Path
+	f.commitScript(f.createMount(), "echo other >>log")
+	f.stopSurvivor()
+	f.commitScript(directory, "echo lost >>log")
+	_, err := f.executor.Rebase(t.Context(), directory, client.RebaseOptions{Live: true})
+	require.NoError(t, err)
+	f.DeclareLost()
+	f.Executors[0].Restart()
+	f.commitScript(f.createMount(), "echo 1 >unrelated")
+
+	f.expectWrongConflicts(directory, "log", "")
 }

@@ -14,7 +14,8 @@ import (
 // After declare-lost or a restore, storage can lack commits that savedTree includes, so the mount has the only copy of their files.
 // A loss ends the mount's pin. A commit that was collected since, or inherited from a checkpoint, cannot be told from a lost one and counts as lost.
 
-const reasonLostCommit = "storage recovered from a loss, and may lack this mount's commit of the path: --ours keeps the mount's version"
+const reasonLostCommit = "storage recovered from a loss, and the executor cannot tell whether this mount's commit of the path was lost or superseded: " +
+	"compare both versions before choosing, because --ours overwrites what other writers have committed"
 
 // findLastStoredCommit returns the generation after which storage has no commit of the mount. That is its last commit unless one is lost.
 func (l *CommitState) findLastStoredCommit(ctx context.Context) (uint64, error) {
@@ -53,6 +54,7 @@ func (l *CommitState) CheckNoLostCommit(ctx context.Context) error {
 		return err
 	}
 	return apierror.New(apierror.BaseExpired, "storage recovered from a loss, and has no record of the commit that %q made as generation %d. "+
+		"The executor cannot tell whether it was lost or collected. "+
 		"Its files are still in the mount: run `snapws rebase` and commit again, save them with `snapws commit --to-fork NAME`, or unmount with --discard",
 		l.record.GetDirectory(), l.state.GetLastGeneration())
 }
