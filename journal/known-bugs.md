@@ -30,10 +30,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [A commit lacks its preconditions, or a kept mount expires, after a call that left no record](bugs/lost-call-leaves-no-record.md)
 
-- **Trigger:** The executor dies before it stores a call, and the caller cannot write the mount's root or uses the Connect API directly. A power loss within seconds can act the same. The next plain `commit` lacks the first one's key and preconditions, a result can be reported twice, and a mount that `run` kept still has its TTL.
+- **Trigger:** The executor dies before it stores a call, and the caller cannot write the mount's root or uses the Connect API directly. A power loss within seconds can act the same. The next plain `commit` lacks the first one's key and preconditions, a result can be reported twice, and a mount that `run` kept still has its TTL. With any caller, that commit lacks a message of over 1 KiB, as the first error says.
 - **Cause:** A client records such a call in an unsynced extended attribute of the mount's root, and has no other channel while the executor is down (C27, CP11).
 - **Why no fix:** Refusing the first commit after each crash would fail ordinary runs, and removing every TTL at a restart would leak their mounts. Neither was tried.
-- **Test:** `TestCallerWithoutWriteAccessLeavesNoRecord` in `test/writeback`, as expected failures. They cover the precondition and the TTL.
+- **Test:** `TestCallerWithoutWriteAccessLeavesNoRecord` in `test/writeback`, as expected failures. They cover the precondition and the TTL. `TestPlainCommitLacksALongUnstoredMessage` covers the message, for which the attribute has no room.
 
 ### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
@@ -69,6 +69,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
   Under any leader, a rebase unpins its mount's commits, a replaced directory does not refuse later commits below it, and `declare-lost` refuses no earlier mount.
   At any version, that release's `config` replaces all kinds of rule, and its clients lose a result with its reply.
   Until version 2, `config` with a rule flag is refused, and `unmount --discard`, `rebase` and `checkpoint` of a mount with a pending commit exit 76 on a healthy cluster.
+  At version 1, a conflict that the executor finds, such as that of an undone replayed change, leaves its request ID unused (C19). `TestExecutorConflictLeavesItsKeyUnusedAtVersion1` in `test/upgrade` shows that, as an expected failure.
 - **Cause:** Version 1 must apply the log exactly as the release does, or a mixed cluster would diverge.
 - **Why no fix:** A leader of this build refuses the wrong commits. A follower must apply what an earlier leader appends, and version 1 has no record for the rest.
 - **Test:** `TestVersion1DeletesADirectoryThatAnotherCommitCreated` in `test/knownbugs`, as an expected failure.
@@ -96,9 +97,9 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 ### [A checkpointed new file is committed twice after some renames](bugs/renamed-checkpointed-change-is-committed-twice.md)
 
-- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it.
+- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it. Or one commits while the file is outside it, and then moves it back under another name.
 - **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5).
-- **Why no fix:** The fix covers two renames to one name. Different names need a record of the source path in storage, and so a new format version, which was not tried.
+- **Why no fix:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
 - **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` in `test/writeback`, as expected failures.
 
 ### [A recreated directory accepts a stale addition](bugs/recreated-directory-accepts-a-stale-addition.md)
@@ -136,19 +137,19 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Versions 1 and 2 must erase those records as the releases do. A fork of version 1 has no ID of its source, and no fix was tried for it.
 - **Test:** `TestPurgeOmitsTheForkOfAForkThatExpiredAtVersion2` in `internal/storage/state`, as an expected failure.
 
-### [A purge omits an earlier release's `commit --to-fork`](bugs/purge-omits-a-commit-to-fork.md)
+### [A purge omits some forks of `commit --to-fork`](bugs/purge-omits-a-commit-to-fork.md)
 
-- **Trigger:** An earlier release's executor ran `commit --to-fork` at format version 2 or 3, from a base that was collected, lost or of version 1, and the fork shares no pack with its source. Or an earlier release made such a fork, or one from an empty base, with no purged file unchanged.
-- **Cause:** Neither the log nor the fork's ID names its source (Q5, Q10). By the code, a new fork is omitted too if its mount was of an intermediate fork that has been erased.
+- **Trigger:** An earlier release's executor ran `commit --to-fork` at format version 2 or 3, from a base that was collected, lost or of version 1, and the fork shares no pack with its source. Or an earlier release made such a fork, or one from an empty base, with no purged file unchanged. Or any release made such a fork from an intermediate fork that has since been erased.
+- **Cause:** Neither the log nor the fork's ID names its source (Q5, Q10). A new fork's ID names only the intermediate fork, whose erasure removes the link.
 - **Why no fix:** The state equals that of an import. Listing every import of an equal file would list the documented `export` copy forever.
-- **Test:** `TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack` in `internal/storage/state`, as an expected failure.
+- **Test:** `TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack` and `TestPurgeOmitsACommitToForkOfAnErasedFork` in `internal/storage/state`, as expected failures.
 
 ### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
-- **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged.
+- **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged. With unchanged files, a second purge omits it if the first ran at format version 2 and that purge's record has expired.
 - **Cause:** The fork copied inline chunks and shares no pack, and collection erased its origin. Only an equal file links the two (Q5).
 - **Why no fix:** Comparing chunk hashes alone would list every old workspace that has one common file. Once the source's generations are collected, the state equals that of two unrelated imports.
-- **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` in `internal/storage/state`, as an expected failure.
+- **Test:** `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` and `TestSecondPurgeOmitsTheHolderOfAPrunedPurgeOfVersion2` in `internal/storage/state`, as expected failures.
 
 ### [`delete --purge` omits a fork whose own purge listed the source](bugs/purged-copy-is-not-listed.md)
 
@@ -358,7 +359,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, and until its executor has had a response from the recovered cluster.
-- A plain commit [lacks an unstored request's message](bugs/unstored-request-lost-a-long-message.md) of over 1 KiB, as that request's error says.
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length, or [an append and a `touch -r`](bugs/confirmation-after-a-write-is-lost.md) whose reference was written after the power loss and read later.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.

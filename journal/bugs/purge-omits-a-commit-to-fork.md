@@ -10,5 +10,5 @@
 - **Cost** (not measured): Such an ID has 64 random bits. Every answer of a purge hashes each workspace's ID. A plan looks up all purged paths in each unlinked workspace that shares a pack.
   An import of version 1 that has a purged file is listed, now also while it has its generation 1.
 - **Not covered:** An earlier executor's fork without a parent, made at version 2 or 3, that shares no pack. Its state equals that of an import, and listing those would list the documented `export` copy forever.
-  Also an earlier fork that has no purged file unchanged. By the code, the same holds for a new fork whose mount was of an intermediate fork that has been erased.
-- **Test:** `test/purge/tofork_test.go` and `internal/storage/state/purge_origins_test.go`. `TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack` in that package is an expected failure.
+  Also an earlier fork that has no purged file unchanged. The same holds for a new fork whose mount was of an intermediate fork that has been erased. No fix of that was tried.
+- **Test:** `test/purge/tofork_test.go` and `internal/storage/state/purge_origins_test.go`. `TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack` and `TestPurgeOmitsACommitToForkOfAnErasedFork` in that package are expected failures.

@@ -6,6 +6,8 @@
 - **Not covered.** A fork of version 1 that has lost its generation 1, shares no pack with its source, and has none of those 1,024 files unchanged. If the source's purged
   generations were collected before the purge, no fix is possible: the state then has neither a link nor a hash to compare, and equals that of two unrelated imports.
   `TestPurgeOmitsAForkOfVersion1ThatRenamedTheFile` shows the first, as an expected failure.
+  With unchanged files, a second purge omits it if the first ran at format version 2 and that purge's record has expired. No fix of that was tried.
+  `TestSecondPurgeOmitsTheHolderOfAPrunedPurgeOfVersion2` shows it, as an expected failure.
 - **Rejected.** Comparing chunk hashes alone would list every old workspace that has the same license file, and read all their rows.
 
 | symptom | cause | fix | test |

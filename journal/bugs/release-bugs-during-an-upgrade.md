@@ -32,3 +32,4 @@ after one without the directory, so no check can tell them apart. `TestVersion1D
 
 **At any version,** the `config` of 1e12859 replaces all kinds of rule, and its clients, which acknowledge no result, lose one with its reply.
 Until version 2, `config` with a rule flag is refused, and `unmount --discard`, `rebase` and `checkpoint` of a mount with a pending commit exit 76 on a healthy cluster.
+At version 1, a conflict that the executor finds, such as that of an undone replayed change, leaves its request ID unused (C19). `TestExecutorConflictLeavesItsKeyUnusedAtVersion1` in `test/upgrade` shows that, as an expected failure.

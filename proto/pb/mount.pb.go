@@ -367,9 +367,8 @@ type SavedPath struct {
 	// Identifies the mount's directory or file that had this path, so that a later one can be told from it. 0 stands for the base's.
 	DirectoryId uint64 `protobuf:"fixed64,13,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	// A checkpoint has copied the path's uncommitted change: see CheckpointedChange.
-	ChangeSetId []byte `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
-	// Identifies a checkpointed new file after a rename: the size of its first chunk in 4 big-endian bytes, and that chunk's hash.
-	CheckpointedPrefix []byte `protobuf:"bytes,21,opt,name=checkpointed_prefix,json=checkpointedPrefix,proto3" json:"checkpointed_prefix,omitempty"`
+	ChangeSetId      []byte            `protobuf:"bytes,20,opt,name=change_set_id,json=changeSetId,proto3" json:"change_set_id,omitempty"`
+	CheckpointedFile *CheckpointedFile `protobuf:"bytes,22,opt,name=checkpointed_file,json=checkpointedFile,proto3" json:"checkpointed_file,omitempty"`
 	// Identifies the content that this change had when the mount resumed it.
 	ResumedDigest []byte `protobuf:"bytes,60,opt,name=resumed_digest,json=resumedDigest,proto3" json:"resumed_digest,omitempty"`
 	// The run moved a saved file to the path, so no exclude or regenerable rule applies to it until it is saved.
@@ -471,9 +470,9 @@ func (x *SavedPath) GetChangeSetId() []byte {
 	return nil
 }
 
-func (x *SavedPath) GetCheckpointedPrefix() []byte {
+func (x *SavedPath) GetCheckpointedFile() *CheckpointedFile {
 	if x != nil {
-		return x.CheckpointedPrefix
+		return x.CheckpointedFile
 	}
 	return nil
 }
@@ -490,6 +489,78 @@ func (x *SavedPath) GetIsRetained() bool {
 		return x.IsRetained
 	}
 	return false
+}
+
+// Identifies a checkpointed new file after a rename.
+type CheckpointedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of its first chunk in 4 big-endian bytes, and that chunk's hash.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Size   int64  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// A hash of the hashes of all its chunks.
+	ChunksDigest []byte `protobuf:"bytes,3,opt,name=chunks_digest,json=chunksDigest,proto3" json:"chunks_digest,omitempty"`
+	// The paths from which it has been renamed.
+	FormerPaths   [][]byte `protobuf:"bytes,4,rep,name=former_paths,json=formerPaths,proto3" json:"former_paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckpointedFile) Reset() {
+	*x = CheckpointedFile{}
+	mi := &file_mount_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointedFile) ProtoMessage() {}
+
+func (x *CheckpointedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_mount_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointedFile.ProtoReflect.Descriptor instead.
+func (*CheckpointedFile) Descriptor() ([]byte, []int) {
+	return file_mount_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckpointedFile) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *CheckpointedFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *CheckpointedFile) GetChunksDigest() []byte {
+	if x != nil {
+		return x.ChunksDigest
+	}
+	return nil
+}
+
+func (x *CheckpointedFile) GetFormerPaths() [][]byte {
+	if x != nil {
+		return x.FormerPaths
+	}
+	return nil
 }
 
 // A commit that may have been sent, and whose result is not known.
@@ -510,7 +581,7 @@ type PendingCommit struct {
 
 func (x *PendingCommit) Reset() {
 	*x = PendingCommit{}
-	mi := &file_mount_proto_msgTypes[2]
+	mi := &file_mount_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +593,7 @@ func (x *PendingCommit) String() string {
 func (*PendingCommit) ProtoMessage() {}
 
 func (x *PendingCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[2]
+	mi := &file_mount_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +606,7 @@ func (x *PendingCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingCommit.ProtoReflect.Descriptor instead.
 func (*PendingCommit) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{2}
+	return file_mount_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PendingCommit) GetCommand() *Command {
@@ -597,7 +668,7 @@ type CheckpointDescription struct {
 
 func (x *CheckpointDescription) Reset() {
 	*x = CheckpointDescription{}
-	mi := &file_mount_proto_msgTypes[3]
+	mi := &file_mount_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +680,7 @@ func (x *CheckpointDescription) String() string {
 func (*CheckpointDescription) ProtoMessage() {}
 
 func (x *CheckpointDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[3]
+	mi := &file_mount_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +693,7 @@ func (x *CheckpointDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointDescription.ProtoReflect.Descriptor instead.
 func (*CheckpointDescription) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{3}
+	return file_mount_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckpointDescription) GetChanges() []*Entry {
@@ -707,7 +778,7 @@ type FileLayout struct {
 
 func (x *FileLayout) Reset() {
 	*x = FileLayout{}
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +790,7 @@ func (x *FileLayout) String() string {
 func (*FileLayout) ProtoMessage() {}
 
 func (x *FileLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[4]
+	mi := &file_mount_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +803,7 @@ func (x *FileLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileLayout.ProtoReflect.Descriptor instead.
 func (*FileLayout) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{4}
+	return file_mount_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FileLayout) GetPaths() [][]byte {
@@ -760,7 +831,7 @@ type DirectoryLocation struct {
 
 func (x *DirectoryLocation) Reset() {
 	*x = DirectoryLocation{}
-	mi := &file_mount_proto_msgTypes[5]
+	mi := &file_mount_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +843,7 @@ func (x *DirectoryLocation) String() string {
 func (*DirectoryLocation) ProtoMessage() {}
 
 func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[5]
+	mi := &file_mount_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +856,7 @@ func (x *DirectoryLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryLocation.ProtoReflect.Descriptor instead.
 func (*DirectoryLocation) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{5}
+	return file_mount_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DirectoryLocation) GetSavedPath() []byte {
@@ -823,7 +894,7 @@ type CommitOutcome struct {
 
 func (x *CommitOutcome) Reset() {
 	*x = CommitOutcome{}
-	mi := &file_mount_proto_msgTypes[6]
+	mi := &file_mount_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +906,7 @@ func (x *CommitOutcome) String() string {
 func (*CommitOutcome) ProtoMessage() {}
 
 func (x *CommitOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[6]
+	mi := &file_mount_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +919,7 @@ func (x *CommitOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOutcome.ProtoReflect.Descriptor instead.
 func (*CommitOutcome) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{6}
+	return file_mount_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommitOutcome) GetRequestKey() string {
@@ -920,7 +991,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_mount_proto_msgTypes[7]
+	mi := &file_mount_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1003,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[7]
+	mi := &file_mount_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1016,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{7}
+	return file_mount_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OpenRequest) GetRequest() *CommitRequest {
@@ -1015,7 +1086,7 @@ type CommitState struct {
 
 func (x *CommitState) Reset() {
 	*x = CommitState{}
-	mi := &file_mount_proto_msgTypes[8]
+	mi := &file_mount_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1098,7 @@ func (x *CommitState) String() string {
 func (*CommitState) ProtoMessage() {}
 
 func (x *CommitState) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[8]
+	mi := &file_mount_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1111,7 @@ func (x *CommitState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitState.ProtoReflect.Descriptor instead.
 func (*CommitState) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{8}
+	return file_mount_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitState) GetLastGeneration() uint64 {
@@ -1132,7 +1203,7 @@ type AcknowledgedRefusal struct {
 
 func (x *AcknowledgedRefusal) Reset() {
 	*x = AcknowledgedRefusal{}
-	mi := &file_mount_proto_msgTypes[9]
+	mi := &file_mount_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1215,7 @@ func (x *AcknowledgedRefusal) String() string {
 func (*AcknowledgedRefusal) ProtoMessage() {}
 
 func (x *AcknowledgedRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[9]
+	mi := &file_mount_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1228,7 @@ func (x *AcknowledgedRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgedRefusal.ProtoReflect.Descriptor instead.
 func (*AcknowledgedRefusal) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{9}
+	return file_mount_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AcknowledgedRefusal) GetAcknowledgementId() string {
@@ -1200,7 +1271,7 @@ type RebasedBase struct {
 
 func (x *RebasedBase) Reset() {
 	*x = RebasedBase{}
-	mi := &file_mount_proto_msgTypes[10]
+	mi := &file_mount_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1283,7 @@ func (x *RebasedBase) String() string {
 func (*RebasedBase) ProtoMessage() {}
 
 func (x *RebasedBase) ProtoReflect() protoreflect.Message {
-	mi := &file_mount_proto_msgTypes[10]
+	mi := &file_mount_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1296,7 @@ func (x *RebasedBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebasedBase.ProtoReflect.Descriptor instead.
 func (*RebasedBase) Descriptor() ([]byte, []int) {
-	return file_mount_proto_rawDescGZIP(), []int{10}
+	return file_mount_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebasedBase) GetGeneration() uint64 {
@@ -1328,7 +1399,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc5\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe4\x03\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1340,11 +1411,16 @@ const file_mount_proto_rawDesc = "" +
 	"\x04role\x18\v \x01(\x0e2\x15.snapws.v1.ChangeRoleR\x04role\x12$\n" +
 	"\x0ehas_local_time\x18\f \x01(\bR\fhasLocalTime\x12!\n" +
 	"\fdirectory_id\x18\r \x01(\x06R\vdirectoryId\x12\"\n" +
-	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12/\n" +
-	"\x13checkpointed_prefix\x18\x15 \x01(\fR\x12checkpointedPrefix\x12%\n" +
+	"\rchange_set_id\x18\x14 \x01(\fR\vchangeSetId\x12H\n" +
+	"\x11checkpointed_file\x18\x16 \x01(\v2\x1b.snapws.v1.CheckpointedFileR\x10checkpointedFile\x12%\n" +
 	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
 	"\vis_retained\x18\x1e \x01(\bR\n" +
-	"isRetained\"\xec\x01\n" +
+	"isRetainedJ\x04\b\x15\x10\x16\"\x86\x01\n" +
+	"\x10CheckpointedFile\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12#\n" +
+	"\rchunks_digest\x18\x03 \x01(\fR\fchunksDigest\x12!\n" +
+	"\fformer_paths\x18\x04 \x03(\fR\vformerPaths\"\xec\x01\n" +
 	"\rPendingCommit\x12,\n" +
 	"\acommand\x18\x01 \x01(\v2\x12.snapws.v1.CommandR\acommand\x125\n" +
 	"\vsaved_paths\x18\x02 \x03(\v2\x14.snapws.v1.SavedPathR\n" +
@@ -1441,72 +1517,74 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
 	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
-	(*PendingCommit)(nil),         // 2: snapws.v1.PendingCommit
-	(*CheckpointDescription)(nil), // 3: snapws.v1.CheckpointDescription
-	(*FileLayout)(nil),            // 4: snapws.v1.FileLayout
-	(*DirectoryLocation)(nil),     // 5: snapws.v1.DirectoryLocation
-	(*CommitOutcome)(nil),         // 6: snapws.v1.CommitOutcome
-	(*OpenRequest)(nil),           // 7: snapws.v1.OpenRequest
-	(*CommitState)(nil),           // 8: snapws.v1.CommitState
-	(*AcknowledgedRefusal)(nil),   // 9: snapws.v1.AcknowledgedRefusal
-	(*RebasedBase)(nil),           // 10: snapws.v1.RebasedBase
-	nil,                           // 11: snapws.v1.LocalMount.LabelsEntry
-	nil,                           // 12: snapws.v1.LocalMount.ExemptFilesEntry
-	nil,                           // 13: snapws.v1.CheckpointDescription.ExemptFilesEntry
-	(*WorkspaceInfo)(nil),         // 14: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),                 // 15: snapws.v1.Owner
-	(*MountRequest)(nil),          // 16: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 17: snapws.v1.Entry
-	(ChangeRole)(0),               // 18: snapws.v1.ChangeRole
-	(*Command)(nil),               // 19: snapws.v1.Command
-	(*CommitResponse)(nil),        // 20: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 21: snapws.v1.PathRules
-	(*Error)(nil),                 // 22: snapws.v1.Error
-	(*CommitRequest)(nil),         // 23: snapws.v1.CommitRequest
-	(*Precondition)(nil),          // 24: snapws.v1.Precondition
+	(*CheckpointedFile)(nil),      // 2: snapws.v1.CheckpointedFile
+	(*PendingCommit)(nil),         // 3: snapws.v1.PendingCommit
+	(*CheckpointDescription)(nil), // 4: snapws.v1.CheckpointDescription
+	(*FileLayout)(nil),            // 5: snapws.v1.FileLayout
+	(*DirectoryLocation)(nil),     // 6: snapws.v1.DirectoryLocation
+	(*CommitOutcome)(nil),         // 7: snapws.v1.CommitOutcome
+	(*OpenRequest)(nil),           // 8: snapws.v1.OpenRequest
+	(*CommitState)(nil),           // 9: snapws.v1.CommitState
+	(*AcknowledgedRefusal)(nil),   // 10: snapws.v1.AcknowledgedRefusal
+	(*RebasedBase)(nil),           // 11: snapws.v1.RebasedBase
+	nil,                           // 12: snapws.v1.LocalMount.LabelsEntry
+	nil,                           // 13: snapws.v1.LocalMount.ExemptFilesEntry
+	nil,                           // 14: snapws.v1.CheckpointDescription.ExemptFilesEntry
+	(*WorkspaceInfo)(nil),         // 15: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 16: snapws.v1.Owner
+	(*MountRequest)(nil),          // 17: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 18: snapws.v1.Entry
+	(ChangeRole)(0),               // 19: snapws.v1.ChangeRole
+	(*Command)(nil),               // 20: snapws.v1.Command
+	(*CommitResponse)(nil),        // 21: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 22: snapws.v1.PathRules
+	(*Error)(nil),                 // 23: snapws.v1.Error
+	(*CommitRequest)(nil),         // 24: snapws.v1.CommitRequest
+	(*Precondition)(nil),          // 25: snapws.v1.Precondition
 }
 var file_mount_proto_depIdxs = []int32{
-	14, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	15, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	15, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
-	11, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
-	12, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
-	16, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	17, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	18, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
-	19, // 8: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
-	1,  // 9: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	20, // 10: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	17, // 11: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	21, // 12: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
-	8,  // 13: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
-	1,  // 14: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
-	5,  // 15: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
-	13, // 16: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
-	4,  // 17: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
-	20, // 18: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	22, // 19: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	23, // 20: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
-	23, // 21: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	22, // 22: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	24, // 23: snapws.v1.OpenRequest.own_changes:type_name -> snapws.v1.Precondition
-	2,  // 24: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
-	6,  // 25: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
-	7,  // 26: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
-	6,  // 27: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
-	10, // 28: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	9,  // 29: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
-	7,  // 30: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
-	6,  // 31: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	16, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	16, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	12, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
+	13, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
+	17, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	18, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	19, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	2,  // 8: snapws.v1.SavedPath.checkpointed_file:type_name -> snapws.v1.CheckpointedFile
+	20, // 9: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	1,  // 10: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
+	21, // 11: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	18, // 12: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	22, // 13: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	9,  // 14: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
+	1,  // 15: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
+	6,  // 16: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
+	14, // 17: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
+	5,  // 18: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
+	21, // 19: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	23, // 20: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	24, // 21: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	24, // 22: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	23, // 23: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	25, // 24: snapws.v1.OpenRequest.own_changes:type_name -> snapws.v1.Precondition
+	3,  // 25: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
+	7,  // 26: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
+	8,  // 27: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
+	7,  // 28: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
+	11, // 29: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
+	10, // 30: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
+	8,  // 31: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
+	7,  // 32: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1523,7 +1601,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,6 +22,11 @@ func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
 			"after a rebase":      func(r *run) { r.rebase(client.RebaseOptions{}); r.execute("mv part log") },
 			"before a rebase":     func(r *run) { r.execute("mv part log").rebase(client.RebaseOptions{}) },
 			"around a checkpoint": func(r *run) { r.execute("mv part next").checkpoint(); r.execute("mv next log") },
+			"outside the mount during a rebase": func(r *run) {
+				outsidePath := filepath.Join(t.TempDir(), "part")
+				r.execute("mv part " + outsidePath).rebase(client.RebaseOptions{})
+				r.execute("mv " + outsidePath + " log")
+			},
 		} {
 			t.Run(name, func(t *testing.T) {
 				for firstIndex := range 2 {
@@ -47,6 +53,51 @@ func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
 			resumed.execute("rm part; echo resumed >>log").commit(union)
 			require.Equal(t, files{"log": "0\noriginal\nresumed\n"}, w.readHead())
 		})
+		// 100,000 lines take several chunks.
+		for _, lineCount := range []int{1, 100_000} {
+			t.Run(fmt.Sprintf("copy of a log of %d lines", lineCount), func(t *testing.T) {
+				w := newWorkspace(t, cluster, fmt.Sprintf("seq %d >log", lineCount))
+				original := w.mount(0, "cp log log.bak; printf 1 >step")
+				resumed := w.resume(1, original.checkpoint())
+				original.execute("rm log.bak step; echo original >>log").commit(union)
+				resumed.execute("rm log.bak step; echo resumed >>log").commit(union)
+				require.True(t, strings.HasSuffix(w.readHead()["log"], fmt.Sprintf("%d\noriginal\nresumed\n", lineCount)))
+
+				original = w.mount(0, "cp log part; echo once >>part")
+				resumed = w.resume(1, original.checkpoint())
+				original.execute("mv part log").commit(union)
+				resumed.execute("mv part log").failCommit(union, client.ErrConflict)
+			})
+		}
+		for name, renameFile := range map[string]func(*run){
+			"one rename":  func(r *run) { r.execute("mv part log") },
+			"two renames": func(r *run) { r.execute("mv part next; echo later >>next").checkpoint(); r.execute("mv next log") },
+		} {
+			t.Run(name+" after a commit of the first name", func(t *testing.T) {
+				w := newWorkspace(t, cluster, "echo 0 >log")
+				original := w.mount(0, "cp log part; echo once >>part")
+				resumed := w.resume(1, original.checkpoint())
+				original.commit(plain)
+				original.execute("mv part log").commit(union)
+				renameFile(resumed)
+				require.Equal(t, []string{"log"}, listConflictPaths(resumed.failCommit(union, client.ErrConflict)))
+				_, err := resumed.client.Rebase(t.Context(), resumed.Path, client.RebaseOptions{Merge: client.MergeUnion})
+				requireCode(t, err, client.ErrConflict)
+				resumed.rebase(client.RebaseOptions{Theirs: []string{"log"}})
+				original.execute("echo original >>log").commit(union)
+				resumed.execute("echo resumed >>log").commit(union)
+				require.Equal(t, files{"log": "0\nonce\noriginal\nresumed\n"}, w.readHead())
+			})
+		}
+		t.Run("a rename merges after a commit of another checkpointed file", func(t *testing.T) {
+			w := newWorkspace(t, cluster, "echo 0 >log")
+			original := w.mount(0, "cp log part; echo once >>part; echo 1 >other")
+			resumed := w.resume(1, original.checkpoint())
+			original.execute("rm part").commit(plain)
+			original.execute("echo original >>log").commit(union)
+			resumed.execute("rm other; mv part log").commit(union)
+			require.Equal(t, files{"log": "0\noriginal\nonce\n", "other": "1\n"}, w.readHead())
+		})
 		t.Run("a mount does not conflict with its own commit", func(t *testing.T) {
 			w := newWorkspace(t, cluster, "echo 0 >log")
 			r := w.mount(0, "echo first >>log; cp log backup")
@@ -66,10 +117,21 @@ func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
 func TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		const rewrite = "sed -i '1i header' part; mv part results"
-		for _, scripts := range [][2]string{{"mv part first", "mv part second"}, {"true", "mv part results"}, {rewrite, rewrite}} {
+		outsidePath := filepath.Join(t.TempDir(), "part")
+		// The scripts of the original, of the resumed mount, and of the resumed mount after an optional first commit.
+		for _, scripts := range [][3]string{
+			{"mv part first", "mv part second"},
+			{"true", "mv part results"},
+			{rewrite, rewrite},
+			{"mv part results", "echo 1 >other; mv part " + outsidePath, "mv " + outsidePath + " results"},
+		} {
 			w := newWorkspace(t, cluster, "echo 0 >log")
 			original := w.mount(0, "echo once >part")
 			resumed := w.resume(1, original.checkpoint()).execute(scripts[1])
+			if scripts[2] != "" {
+				resumed.commit(plain)
+				resumed.execute(scripts[2])
+			}
 			original.execute(scripts[0]).commit(union)
 			expectedfailure.Run(t, "renamed-checkpointed-change-is-committed-twice", `^both commits were accepted: .*once.*once`, func() error {
 				if _, err := resumed.client.Commit(t.Context(), resumed.Path, union); err != nil {

@@ -57,15 +57,18 @@ func (l *CommitState) getSavedMessage(savedPaths map[string]*pb.SavedPath, path 
 	return savedPaths[path]
 }
 
-// A changeSetMember has the change_set_id and the checkpointed_prefix of a pb.SavedPath.
-type changeSetMember struct{ changeSetID, checkpointedPrefix string }
+// A changeSetMember has the change_set_id and the checkpointed_file of a pb.SavedPath.
+type changeSetMember struct {
+	changeSetID string
+	file        *pb.CheckpointedFile
+}
 
 // storeChangeSets durably stores state, and gives each path of members its change set, also in savedPaths, which holds all of the mount's.
 func (l *CommitState) storeChangeSets(state *pb.CommitState, savedPaths map[string]*pb.SavedPath, members map[string]changeSetMember) error {
 	update := mountstore.Update{State: state}
 	for _, path := range sortKeys(members) {
 		saved := l.getSavedMessage(savedPaths, path)
-		saved.ChangeSetId, saved.CheckpointedPrefix = []byte(members[path].changeSetID), []byte(members[path].checkpointedPrefix)
+		saved.ChangeSetId, saved.CheckpointedFile = []byte(members[path].changeSetID), members[path].file
 		update.SavedPaths = append(update.SavedPaths, saved)
 	}
 	return l.update(update, mountstore.Synced)
@@ -124,9 +127,9 @@ func (l *CommitState) addChangeSet(ctx context.Context, savedPaths map[string]*p
 	}
 	hasNewMember := false
 	for c := range changes.all() {
-		saved, prefix := l.saved[c.after.Path], encodeNewFilePrefix(c)
-		if !c.isDirectory() && (saved.changeSetID == "" || prefix != "" && l.checkpointedPrefixes[c.after.Path] != prefix) {
-			members[c.after.Path] = changeSetMember{cmp.Or(saved.changeSetID, string(changeSetID)), prefix}
+		saved, file := l.saved[c.after.Path], l.describeNewFile(c)
+		if !c.isDirectory() && (saved.changeSetID == "" || file != nil && !proto.Equal(l.checkpointedFiles[c.after.Path], file)) {
+			members[c.after.Path] = changeSetMember{cmp.Or(saved.changeSetID, string(changeSetID)), file}
 			hasNewMember = hasNewMember || saved.changeSetID == ""
 		}
 	}
@@ -152,7 +155,7 @@ func (l *CommitState) KeepChangeSets(previous *CommitState, plan *RebasePlan) er
 	members := map[string]changeSetMember{}
 	for path, saved := range previous.saved {
 		if saved.changeSetID != "" && !plan.hasEndedChange(path, l.savedTree) {
-			members[path] = changeSetMember{saved.changeSetID, previous.checkpointedPrefixes[path]}
+			members[path] = changeSetMember{saved.changeSetID, previous.checkpointedFiles[path]}
 		}
 	}
 	state := proto.CloneOf(l.state)
@@ -173,6 +176,9 @@ func (l *CommitState) KeepChangeSets(previous *CommitState, plan *RebasePlan) er
 // It covers every generation that existed when it was called.
 func (l *CommitState) checkCommittedCopies(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
 	if err := l.checkChangeSets(ctx, changes, isDecided, func(path string) []byte { return []byte(l.saved[path].changeSetID) }); err != nil {
+		return err
+	}
+	if err := l.checkFormerPaths(ctx, changes, isDecided); err != nil {
 		return err
 	}
 	for _, changeSetID := range l.state.GetForgottenChangeSetIds() {
@@ -199,17 +205,20 @@ func (l *CommitState) checkChangeSets(
 			copies = append(copies, &pb.CheckpointedChange{Path: []byte(path), ChangeSetId: changeSetID, BaseGeneration: l.getChangeSetBase(path)})
 		}
 	}
+	conflicts, err := l.findCommittedCopies(ctx, copies)
+	return cmp.Or(err, l.explainCommittedChanges(conflicts, reasonCommittedCopy))
+}
+
+// findCommittedCopies returns the conflicts of the first page of copies that has any.
+func (l *CommitState) findCommittedCopies(ctx context.Context, copies []*pb.CheckpointedChange) ([]*pb.Conflict, error) {
 	for page := range slices.Chunk(copies, manifest.MaxBatchChanges) {
 		request := &pb.FindCommittedChangesRequest{WorkspaceId: l.workspaceID.Bytes(), Changes: page}
 		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, request)
-		if err != nil {
-			return err
-		}
-		if err := l.explainCommittedChanges(response.GetConflicts(), reasonCommittedCopy); err != nil {
-			return err
+		if err != nil || len(response.GetConflicts()) > 0 {
+			return response.GetConflicts(), err
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // explainCommittedChanges returns the error for conflicts that all have reason, or nil if there are none.

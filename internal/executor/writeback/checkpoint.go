@@ -131,7 +131,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	if err != nil {
 		return nil, err
 	}
-	if err := l.followRenamedChanges(ctx, capture, changes); err != nil {
+	if err := l.followRenamedChanges(ctx, capture, changes, false); err != nil {
 		return nil, err
 	}
 	savedPaths, err := l.store.ReadSavedPaths(l.mountID)

@@ -94,7 +94,7 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	if err := c.runSteps(func() error { return l.checkBase(c.changes) }, addPreconditions, func() error { c.addSources(); return nil }); err != nil {
 		return nil, err
 	}
-	if err := l.followRenamedChanges(ctx, capture, c.changes); err != nil {
+	if err := l.followRenamedChanges(ctx, capture, c.changes, capture.Selection == nil); err != nil {
 		return nil, err
 	}
 	if err := l.recoverChangeSets(ctx, c.changes); err != nil {

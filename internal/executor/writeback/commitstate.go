@@ -69,8 +69,8 @@ type CommitState struct {
 	// isRequiredOutput is the result of findRequiredOutputs for the commit or rebase that is being planned.
 	isRequiredOutput map[string]bool
 
-	// checkpointedPrefixes has the checkpointed_prefix of each saved path that has one.
-	checkpointedPrefixes map[string]string
+	// checkpointedFiles has the checkpointed_file of each saved path that has one.
+	checkpointedFiles map[string]*pb.CheckpointedFile
 	// mayLackChangeSets is set from a restart until recoverChangeSets succeeds.
 	mayLackChangeSets bool
 	// mayLackCommits is set from a restart until checkForgottenCommits has found none.
@@ -98,7 +98,7 @@ func (w *Writer) OpenCommitState(stored *mountstore.Mount) (*CommitState, error)
 		Writer: w, mountID: stored.ID, workspaceID: workspaceID, record: stored.Record, rules: rules, state: stored.CommitState, saved: map[string]savedPath{},
 	}
 	l.indexConversions, l.requestDescription = map[string]indexConversion{}, commitDescription
-	l.isChunkConfirmed, l.checkpointedPrefixes = map[chunk.Hash]bool{}, map[string]string{}
+	l.isChunkConfirmed, l.checkpointedFiles = map[chunk.Hash]bool{}, map[string]*pb.CheckpointedFile{}
 	l.migrateRequest()
 	l.forEachPendingID(w.session.Hold)
 	return l, l.addSaved(stored.SavedPaths)
@@ -126,10 +126,10 @@ func (l *CommitState) addSaved(messages []*pb.SavedPath) error {
 			changeSetID: string(message.GetChangeSetId()), resumedDigest: string(message.GetResumedDigest()),
 			isRetained: message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID,
 		}
-		if prefix := message.GetCheckpointedPrefix(); len(prefix) > 0 {
-			l.checkpointedPrefixes[entry.Path] = string(prefix)
+		if file := message.GetCheckpointedFile(); file != nil {
+			l.checkpointedFiles[entry.Path] = file
 		} else {
-			delete(l.checkpointedPrefixes, entry.Path)
+			delete(l.checkpointedFiles, entry.Path)
 		}
 	}
 	if l.base == nil {

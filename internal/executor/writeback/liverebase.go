@@ -304,7 +304,7 @@ func (p *LivePlan) ListSavedPaths(newDirectoryIDs map[string]snapshot.DirectoryI
 	}
 	for path, message := range messages {
 		if !p.hasEndedChange(path, head) {
-			message.ChangeSetId, message.CheckpointedPrefix = []byte(l.saved[path].changeSetID), []byte(l.checkpointedPrefixes[path])
+			message.ChangeSetId, message.CheckpointedFile = []byte(l.saved[path].changeSetID), l.checkpointedFiles[path]
 		}
 	}
 	return slices.Collect(convertAll(slices.Values(sortKeys(messages)), func(path string) *pb.SavedPath { return messages[path] }))

@@ -67,7 +67,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return readFile(entry, func(index int) ([]byte, error) { return head.ReadChunk(ctx, entry.GetChunk(index), nil) })
 	})
 	m.choices = choices
-	if err := l.followRenamedChanges(ctx, capture, changes); err != nil {
+	if err := l.followRenamedChanges(ctx, capture, changes, false); err != nil {
 		return nil, err
 	}
 	if err := l.recoverChangeSets(ctx, changes); err != nil {

@@ -1,13 +1,19 @@
 package writeback
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quillfern/snapws/internal/executor/snapshot"
 	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 // The rename of a checkpointed new file leaves no change at the path that has its change set. So the set passes to each changed file
@@ -24,17 +30,46 @@ func encodePrefix(ref chunk.Ref) string {
 	return string(append(binary.BigEndian.AppendUint32(nil, uint32(ref.Size)), ref.Hash[:]...))
 }
 
-// encodeNewFilePrefix returns the checkpointed_prefix of c, or "" unless it adds a file that has content.
-func encodeNewFilePrefix(c change) string {
+func computeChunksDigest(hashes []chunk.Hash) []byte {
+	digest := chunk.ComputeHash(fmt.Appendf(nil, "%x", hashes))
+	return digest[:]
+}
+
+// describeNewFile returns the checkpointed_file of c, or nil unless it adds a file that has content.
+func (l *CommitState) describeNewFile(c change) *pb.CheckpointedFile {
 	if c.before.Exists() || len(c.after.Chunks) == 0 {
-		return ""
+		return nil
 	}
-	return encodePrefix(c.after.GetChunk(0))
+	return &pb.CheckpointedFile{
+		Prefix: []byte(encodePrefix(c.after.GetChunk(0))), Size: c.after.Size, ChunksDigest: computeChunksDigest(c.after.Chunks),
+		FormerPaths: l.checkpointedFiles[c.after.Path].GetFormerPaths(),
+	}
+}
+
+// isPrefixOfSaved reports whether saved, an entry of savedTree, begins with the whole content of file. A rename of file then adds nothing to it.
+// It reports false if saved is unreadable: that can only add a conflict, and a commit can still overwrite a lost file.
+func (l *CommitState) isPrefixOfSaved(ctx context.Context, file *pb.CheckpointedFile, saved manifest.Entry) bool {
+	if saved.Kind != manifest.File || saved.Size < file.GetSize() {
+		return false
+	}
+	index, tailSize := int(file.GetSize()/chunk.MaxSize), file.GetSize()%chunk.MaxSize
+	hashes := slices.Clone(saved.Chunks[:index])
+	if saved.Size == file.GetSize() {
+		hashes = saved.Chunks
+	} else if tailSize > 0 {
+		data, err := l.readSavedChunk(ctx, saved, index, nil)
+		if err != nil {
+			return false
+		}
+		hashes = append(hashes, chunk.ComputeHash(data[:tailSize]))
+	}
+	return bytes.Equal(computeChunksDigest(hashes), file.GetChunksDigest())
 }
 
 // A prefixSearch finds the checkpointed files with whose prefix a captured file begins.
 type prefixSearch struct {
-	capture       *snapshot.Capture
+	capture *snapshot.Capture
+	// pathsByPrefix has one path for each distinct content.
 	pathsByPrefix map[string][]string
 	// sizes has the distinct sizes of the prefixes, in ascending order.
 	sizes       []int
@@ -62,13 +97,17 @@ func (s *prefixSearch) listMatchingPrefixes(ctx context.Context, entry manifest.
 }
 
 // followRenamedChanges durably gives the change set of each checkpointed new file that capture lacks to the matching changes that have none.
-// A search of the whole mount clears the prefixes of those files, so that later commits do not repeat it.
-func (l *CommitState) followRenamedChanges(ctx context.Context, capture *snapshot.Capture, changes changeList) error {
-	search := prefixSearch{capture: capture, pathsByPrefix: map[string][]string{}}
-	for _, path := range sortKeys(l.checkpointedPrefixes) {
-		if prefix := l.checkpointedPrefixes[path]; !l.savedTree.Get(path).Exists() && !capture.Tree.Get(path).Exists() {
-			search.pathsByPrefix[prefix] = append(search.pathsByPrefix[prefix], path)
-			search.sizes = append(search.sizes, int(binary.BigEndian.Uint32([]byte(prefix))))
+// With clearsUnmatched it also forgets the files that match nothing, so that later calls do not repeat the search.
+func (l *CommitState) followRenamedChanges(ctx context.Context, capture *snapshot.Capture, changes changeList, clearsUnmatched bool) error {
+	search, pathsByDigest := prefixSearch{capture: capture, pathsByPrefix: map[string][]string{}}, map[string][]string{}
+	for _, path := range sortKeys(l.checkpointedFiles) {
+		if file := l.checkpointedFiles[path]; !l.savedTree.Get(path).Exists() && !capture.Tree.Get(path).Exists() {
+			prefix, digest := string(file.GetPrefix()), string(file.GetChunksDigest())
+			if pathsByDigest[digest] == nil {
+				search.pathsByPrefix[prefix] = append(search.pathsByPrefix[prefix], path)
+				search.sizes = append(search.sizes, int(binary.BigEndian.Uint32(file.GetPrefix())))
+			}
+			pathsByDigest[digest] = append(pathsByDigest[digest], path)
 		}
 	}
 	if len(search.sizes) == 0 {
@@ -86,11 +125,21 @@ func (l *CommitState) followRenamedChanges(ctx context.Context, capture *snapsho
 			return err
 		}
 		for _, prefix := range prefixes {
-			members[c.after.Path], isMatched[prefix] = changeSetMember{l.saved[search.pathsByPrefix[prefix][0]].changeSetID, prefix}, true
+			paths := search.pathsByPrefix[prefix]
+			if index := slices.IndexFunc(paths, func(path string) bool { return !l.isPrefixOfSaved(ctx, l.checkpointedFiles[path], c.before) }); index >= 0 {
+				file := proto.CloneOf(l.checkpointedFiles[paths[index]])
+				if formerPath := []byte(paths[index]); !slices.ContainsFunc(file.FormerPaths, func(path []byte) bool { return bytes.Equal(path, formerPath) }) {
+					file.FormerPaths = append(file.FormerPaths, formerPath)
+				}
+				members[c.after.Path], isMatched[string(file.GetChunksDigest())] = changeSetMember{l.saved[paths[index]].changeSetID, file}, true
+			}
 		}
 	}
-	for prefix, paths := range search.pathsByPrefix {
-		if isMatched[prefix] || capture.Selection == nil {
+	if err := ctx.Err(); err != nil {
+		return err // isPrefixOfSaved may have failed to read.
+	}
+	for digest, paths := range pathsByDigest {
+		if isMatched[digest] || clearsUnmatched {
 			for _, path := range paths {
 				members[path] = changeSetMember{changeSetID: l.saved[path].changeSetID}
 			}
@@ -106,10 +155,43 @@ func (l *CommitState) followRenamedChanges(ctx context.Context, capture *snapsho
 	return l.storeChangeSets(l.state, savedPaths, members)
 }
 
+// checkFormerPaths is checkCommittedCopies for the paths from which the files of changes were renamed. A conflict names the current path.
+func (l *CommitState) checkFormerPaths(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
+	var copies []*pb.CheckpointedChange
+	targetPaths := map[string][]string{}
+	for _, listed := range changes {
+		path := listed.GetPath()
+		for _, formerPath := range l.checkpointedFiles[path].GetFormerPaths() {
+			// A commit of formerPath by this mount clears its change set.
+			if former := string(formerPath); l.saved[former].changeSetID != "" && !isDecided(path) {
+				if targetPaths[former] == nil {
+					copies = append(copies, &pb.CheckpointedChange{
+						Path: formerPath, ChangeSetId: []byte(l.saved[former].changeSetID), BaseGeneration: l.getChangeSetBase(former),
+					})
+				}
+				targetPaths[former] = append(targetPaths[former], path)
+			}
+		}
+	}
+	formerConflicts, err := l.findCommittedCopies(ctx, copies)
+	conflictsByPath := map[string]*pb.Conflict{}
+	for _, conflict := range formerConflicts {
+		for _, path := range targetPaths[string(conflict.GetPath())] {
+			conflictsByPath[path] = proto.CloneOf(conflict)
+			conflictsByPath[path].Path = []byte(path)
+		}
+	}
+	var conflicts []*pb.Conflict
+	for _, path := range sortKeys(conflictsByPath) {
+		conflicts = append(conflicts, conflictsByPath[path])
+	}
+	return cmp.Or(err, l.explainCommittedChanges(conflicts, reasonCommittedCopy))
+}
+
 // getChangeSetBase returns the generation after which a commit of the change set of path is another mount's.
 // A renamed file can bring its set to a path at which this mount has already merged another change of that set.
 func (l *CommitState) getChangeSetBase(path string) uint64 {
-	if l.saved[path].diverged && l.checkpointedPrefixes[path] != "" && l.savedTree.Get(path).Exists() {
+	if l.saved[path].diverged && l.checkpointedFiles[path] != nil && l.savedTree.Get(path).Exists() {
 		return max(uint64(l.getBaseGeneration(path)), l.state.GetLastGeneration())
 	}
 	return uint64(l.getBaseGeneration(path))
