@@ -48,6 +48,6 @@ The larger tree is deeper, so the same edits copy up more directories.
 
 ## A closed file that was open for writing
 
-`TestRerunsOfACounterTakeTurns` failed once under the race detector, in three runs of the whole suite under it: a commit was `busy` for 210 ms on a file that the test had closed.
+`TestRerunsOfACounterAreSerialized` failed once under the race detector, in three runs of the whole suite under it: a commit was `busy` for 210 ms on a file that the test had closed.
 Parallel tests in that process were starting their clusters. A child has its parent's descriptors from its fork until its exec, so the likely cause is a child that was slow to get there.
 That was not reproduced. A Go supervisor that writes files and starts processes has the same race, so `Commit` now waits for `syscall.ForkLock`, which Go holds during that interval. The test is unchanged.

@@ -34,7 +34,7 @@ The Linux files came from different releases, some of them old. The AWS SDK's so
 | --- | --- | --- | --- |
 | 1 | Pebble writes a new manifest at each start and then a marker that names it, with no directory sync between them. | The Raft store worked around that, and the mount store did not. After a simulated power loss during a start, it could not be opened. | Both use `internal/pebblefs`. `TestPowerLossDuringAStartKeepsTheMounts` |
 | 2 | A link in `/proc` leads to its target with no check of the target's ancestors. | A user of the socket could import a directory below one that is closed to that user, through a descriptor of the executor (reproduced) or another process's working directory. | `RESOLVE_NO_MAGICLINKS`. `TestImportRefusesProcLinks` |
-| 3 | go-fuse negotiates passthrough by default, which counts as a level of file system stacking. | A lazy mount used both levels, so no sandbox could put an overlay on it. | Passthrough is disabled. `TestLazyMountCanBeALowerLayer` |
+| 3 | go-fuse negotiates passthrough by default, which counts as a level of file system stacking. | A lazy mount used both levels, so no sandbox could put an overlay on it. | Passthrough is disabled. Its test was removed in 4c9567c. |
 | 4 | `setfsuid` suspends `CAP_DAC_OVERRIDE` only in a change from user 0. | An executor that is not root but has capabilities would open a caller's paths with its own rights. | It refuses to act for other users. No test. |
 | 5 | An S3 listing includes common prefixes and directory markers. | A marker `backups/` became the newest backup, whose missing record fails each later backup. | They are skipped. `TestListSkipsDirectoryMarkersAndPrefixes` |
 | 6 | The S3 client is given a host, not a URL. | A path in `AWS_ENDPOINT_URL` was dropped silently. | It is refused. `TestEndpointWithAPathIsRefused` |

@@ -22,9 +22,9 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 | A running overlay mount reads an overwritten cache file. | E15 | **[Open.](bugs/running-mount-reads-a-damaged-cache.md)** Its commit is refused, and new mounts are right: `TestRepairedSegmentIsNotShared`. |
 | An executor with an older disk applies an append twice. | | Fixed: `TestForgottenCommitRefusesTheMount`, `TestForgottenCheckpointOrCommitIsMergedOnce`. |
 | The first version's mounts over loop devices show other bytes. | E18 | Fixed for every mount that 1e12859 or a later build makes: `TestNoChunkContinuesAnotherDevicesAddress`. Older mounts are outside: the kernel serves their images, and upgrades start from 1e12859. |
-| A commit just after its timeout is reported twice. | E35 | Fixed: `TestCommitNearItsTimeout`. |
+| A commit just after its timeout is reported twice. | E35 | Fixed: `TestCommitNearItsTimeout`. **Open** for [a caller that leaves no record](bugs/lost-call-leaves-no-record.md). |
 | More than `f` nodes lose data. | E5, E7 | Outside: every copy of a commit can then be gone. |
-| `declare-lost` and a restore lose commits and reuse numbers. | E9, E45 | Outside: the operator accepts the loss of a majority. Earlier mounts are refused: `TestMountFromBeforeAnOverrideCannotOverwriteACommit`, `TestRestoredMountIsRefusedBeforeTheFirstTick`. |
+| `declare-lost` and a restore lose commits and reuse numbers. | E9, E45 | Outside: the operator accepts the loss of a majority. Earlier mounts are refused: `TestMountFromBeforeAnOverrideCannotOverwriteACommit`, `TestRestoredMountIsRefusedBeforeTheFirstTick`. A mount [keeps the files of its lost commit](bugs/lost-commit-was-reported-saved.md): `TestMountKeepsTheFilesOfALostCommit`. **Open** for [a `put` or `watch` without `--generation-id`](bugs/lost-generation-number-is-accepted.md). |
 | `commit --to-fork` can share a pack that storage has lost. | | Reproduced, and [fixed](bugs/fork-shares-a-lost-pack.md) for a pack that is known to be lost: `TestCommitToForkUploadsTheContentOfALostPack`. Outside if all its copies vanish unnoticed, which is more than `f` losses. |
 | A read-only mapping misses later writes; a copy-up sets the time. | E27 | **[Open.](bugs/stale-mapping-after-copy-up.md)** |
 | `locate` lists stopped executors and deleted workspaces. | E44 | Outside: it is a hint for placement, and no node can tell a stopped executor from a slow one sooner. |
@@ -65,11 +65,11 @@ The journal and the documents of commit 1e12859 recorded the faults and caveats 
 | A mount past a limit refuses `status`, `rebase` and `unmount`. | | Outside: input past a stated limit is refused, and the mount keeps its changes (L11). |
 | `O_DIRECT`, `O_TMPFILE` and long moves fail on overlay. | E26, E28 | Outside: they are limits of the kernel, and fail with an error. |
 | XFS stores no link target of 1,024 bytes. | E29 | Outside: a limit of that file system. |
-| A `--read-only` copy accepts writes; an executor without root cannot see other users. | E23, E24 | Fixed with privilege: `TestReadOnlyCopyStaysReadOnly`. Without it the first is outside, because a file's owner can always change its mode, and the second is **[open](bugs/unmount-misses-users.md)**. |
+| A `--read-only` copy accepts writes; an executor without root cannot see other users. | E23, E24 | Fixed with privilege: `TestReadOnlyCopyStaysReadOnly`. Without it the first is outside, because a file's owner can always change its mode, and the second is **[open](bugs/unmount-misses-users.md)**. So is [a `chmod` that a capture undoes](bugs/capture-undoes-a-chmod.md). |
 | `unmount` after `--to-fork` needs `--discard`. | | Confirmed, and outside: the changes are unsaved in the mount's own workspace, and M21 requires that refusal. |
 | A rebase after collection needs a choice. | | Confirmed for a file that the mount had committed; a file of its base merged. Outside: the lease has expired, so nothing keeps the common ancestor (E42). The conflict names that reason. |
 | Other traffic on a saturated link causes elections. | | Outside: no node can tell a leader that other traffic silences for 400 ms from a dead one. An election costs only time. |
-| The cache exceeds its size for a second. | | Reproduced, and for longer: 20 MB in a cache of 16 MB, for as long as a workspace with a large manifest was mounted. [Fixed](bugs/manifest-exceeds-the-cache-size.md): `TestLargeManifestKeepsTheCacheWithinItsSize`. |
+| The cache exceeds its size for a second. | | Reproduced, and for longer: 20 MB in a cache of 16 MB, for as long as a workspace with a large manifest was mounted. [Fixed](bugs/manifest-exceeds-the-cache-size.md): `TestLargeManifestKeepsTheCacheWithinItsSize`. **Open** for [a recovered mount's manifest](bugs/recovered-manifest-exceeds-the-cache-size.md). |
 | Cold mounts without peers failed as `busy` on slow links. | | Reproduced: 42 of 59 simultaneous mounts of 32 MB exited 75, over three links of 50 Mbit/s. [Fixed](bugs/read-gives-up-on-busy-nodes.md): `TestReadWaitsForABusyNode`. All 59 then succeeded, within 406 s. |
 
 ## Security

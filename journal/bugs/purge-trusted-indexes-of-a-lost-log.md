@@ -1,6 +1,6 @@
 # After `declare-lost`, a purge reported an empty `remaining` while a cache had the content
 
-- **Found by:** an independent tester (a model). Its fixer found the second and third cause.
+- **Found by:** an independent tester (a model). The developer (a model) who fixed it found the second and third cause.
 - **Symptom:** An executor was down during the override. `remaining` became empty, and its segment still had the secret (Q4, Q5).
 - **Cause:** Storage uses log indexes and generation numbers again after a loss.
   1. The executor's `erased-index` was that of a lost purge, so `ListPurges` skipped the later purges below it, and storage counted them as erased.
