@@ -207,20 +207,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Nothing else tells another executor's copy from an ordinary directory. No fix was tried for an overlay.
 - **Test:** `TestImportFollowsALinkInAnUnmarkedMount` in `test/knownbugs`, as an expected failure.
 
-### [Preconditions from before a rebase conflict with the mount's own commit](bugs/rebased-precondition-names-an-own-commit.md)
-
-- **Trigger:** A mount commits, and its next commit has preconditions and exits 76. The mount is rebased while the head is its own commit. The repeat exits 3, and names the root and that generation.
-- **Cause:** Any rebase refuses an open request that has preconditions. If they hold, the conflict names the root's newest change (X10).
-- **Why no fix:** The fix covers the required paths. Accepting the request needs proof that the rebase brought in no other commit, which was not tried.
-- **Test:** `TestConflictOfRebasedPreconditionsIgnoresOwnCommits` in `test/writeback`, whose last case is an expected failure.
-
-### [`touch -a` after a write does not always confirm a torn file](bugs/confirmation-after-a-write-is-lost.md)
-
-- **Trigger:** A run overwrites a refused file in place, runs `touch -a`, and then renames it or changes its mode. Or `touch -a` follows any write within one clock tick. `commit` stays `base_damaged`, and nothing is lost.
-- **Cause:** The first sequence leaves the times of a `touch -r`, and the second those of a plain `touch`. Neither of those may confirm a file (M32). Release ee6ba23 saved such a file, because any write confirmed it.
-- **Why no fix:** The fix covers an append that `touch -a` follows in a later tick, because the new size shows the write. Accepting the other cases would save torn files that nobody confirmed.
-- **Test:** `TestChmodUndoesTheConfirmationOfAnOverwrittenFile` in `test/fault`, as an expected failure.
-
 ### [A run reaches another run's mount or socket](bugs/run-races-with-isolation.md)
 
 - **Trigger:** Both have one user, and the first opens the new path before it is hidden, or a second executor of the machine makes it. Also, files that a run creates beside a hidden socket in `/tmp` vanish with it.
@@ -277,6 +263,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A shared file system keeps no sign of a clean unmount once it is mounted again. A `syncfs` for each mount took up to 15 s.
 - **Test:** `TestCleanRebootRefusesAFileThatOutlivedTheExecutor` in `test/fault`, as an expected failure.
 
+### [`touch -a` after a write does not always confirm a torn file](bugs/confirmation-after-a-write-is-lost.md)
+
+- **Trigger:** A run overwrites a refused file in place, runs `touch -a`, and then renames it or changes its mode. Or `touch -a` follows any write within one clock tick. `commit` stays `base_damaged`, and nothing is lost.
+- **Cause:** The first sequence leaves the times of a `touch -r`, and the second those of a plain `touch`. Neither of those may confirm a file (M32). Release ee6ba23 saved such a file, because any write confirmed it.
+- **Why no fix:** The fix covers an append that `touch -a` follows in a later tick, because the new size shows the write. Accepting the other cases would save torn files that nobody confirmed.
+- **Test:** `TestChmodUndoesTheConfirmationOfAnOverwrittenFile` in `test/fault`, as an expected failure.
+
 ### [Before format version 3, a fork with a lost pack refuses unrelated commits](bugs/damaged-fork-refuses-unrelated-commits.md)
 
 - **Trigger:** The fork has lost one of its own packs, and a mount has a local copy of an intact inherited file, as each mount of the copy backend does. Its commit is `unavailable`.
@@ -290,6 +283,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The search for moved files scans the excluded directories under the workspace's limit (L2, X37).
 - **Why no fix:** The limit bounds that scan's memory, and omitting the search could lose a moved file. A scan in parts was not tried.
 - **Test:** `TestExcludedEntriesCountAgainstTheLimit` in `test/writeback`, as an expected failure, on a build whose limit is 1,000.
+
+### [Preconditions from before a rebase conflict with the mount's own commit](bugs/rebased-precondition-names-an-own-commit.md)
+
+- **Trigger:** A mount commits, and its next commit has preconditions and exits 76. The mount is rebased while the head is its own commit. The repeat exits 3, and names the root and that generation.
+- **Cause:** Any rebase refuses an open request that has preconditions. If they hold, the conflict names the root's newest change (X10).
+- **Why no fix:** The fix covers the required paths. Accepting the request needs proof that the rebase brought in no other commit, which was not tried.
+- **Test:** `TestConflictOfRebasedPreconditionsIgnoresOwnCommits` in `test/writeback`, whose last case is an expected failure.
 
 ### [A resumed checkpoint conflicts where its original merges](bugs/checkpoint-omits-large-ancestors.md)
 
@@ -376,6 +376,11 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A stalled import [keeps a stopped executor](bugs/stalled-import-kept-a-stopped-executor.md) if its FUSE source is mounted during the import, as by an automount, or is a layer of an overlay.
 - A `KeyboardInterrupt` in the instructions that return from Python's `mount` or call `__enter__` or `__exit__`, or a second one during the clean-up, [leaves a mount](bugs/keyboard-interrupt-leaves-a-mount.md) that it does not name.
 - A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
+- The failed unmount of a Python `with` block [has no `committed_generation`](bugs/block-exit-hid-a-commit.md) for a commit through `client.commit(path)` or another process.
+- A compaction whose sender or holder runs an earlier release [can store purged content](bugs/compaction-stores-purged-content.md) until that holder's next sweep.
+- If a second `declare-lost` loses a purge, later backups [lack a lost pack's purged chunks](bugs/new-backup-kept-purged-content.md), and do not list that pack as lost.
+- While only storage nodes of an earlier release answer, a write of lost content [is acknowledged without its repair](bugs/earlier-leader-hides-a-loss.md).
+- In a merge, deleting a file and writing a new one at the other side's target [counts as the same move](bugs/merge-dropped-one-of-two-moved-files.md), with a rewrite.
 
 ## Leads
 
@@ -388,6 +393,7 @@ Mounts:
 - A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined.
 - Killing the device server while it holds an ended mount with waiting reads may leave it unkillable.
 - A lazy mount that had been read completely gave `EIO` once, after executor kills, an expired lease and collection.
+- Lazy mounts that had been read completely once stayed `complete: false` for 15 s after an executor was killed.
 - An executor was once not ready for 120 s after a fault. Its log was not kept.
 
 Commits and checkpoints:
@@ -395,6 +401,7 @@ Commits and checkpoints:
 - A rerun's commit is admitted on all of its paths, so it can cost the holder of another path a third execution (X20).
 - After a lease expired, a resumed mount's rebase once said that another mount had committed its change, although none had.
 - Kept copies whose unmount had timed out once kept their TTL.
+- `isMoveTarget` takes time proportional to the number of merged files times the number of files that both sides deleted.
 
 Storage and operations:
 
@@ -404,6 +411,7 @@ Storage and operations:
 - With a quota of 120 MB on all three nodes, a cluster stopped twice. The fault suite stalled once under heavy load after a stop, a power loss and a pause; its logs were not kept.
 - A revoked executor passed `/readyz` once. A duplicated identity that starts within 5 s of an election can release pins once.
 - An executor whose data directory's device number changes, and changes back within seconds, counts as duplicated for 30 s.
+- One `cluster add` took 23 s after `declare-lost`.
 - The memory that an accepted commit of 16 MB takes is unmeasured.
 
 [earlier-findings.md](earlier-findings.md) has a verdict on each older caveat and loosened test.
