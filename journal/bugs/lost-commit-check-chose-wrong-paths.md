@@ -1,14 +1,16 @@
-# A rebase after a lost commit conflicts on the wrong paths
+# The check for lost commits chose the wrong paths
 
-- **Status:** open.
+- **Status:** fixed, except for [collected commits](collected-commit-is-reported-as-possibly-lost.md).
 - **Found by:** an independent tester (a model), in [the fix for lost commits](lost-commit-was-reported-saved.md).
 
-| symptom | cause | proposed fix |
+| symptom | cause | fix |
 | --- | --- | --- |
-| After a live rebase has updated a lost commit's path, `rebase` deletes the only copy. | The live rebase resets the path's generation. | Store the generation of each saved path's last commit. |
-| A path of a surviving merged commit conflicts beside a lost commit, and `--ours` reverts another writer's lines. | A merged path does not record its commit. | The same. |
-| The surviving commits that a resumed mount inherits count as lost. | The check uses only the mount's own ID. | Store the original mounts' IDs in a checkpoint. |
-| The conflict of a lost `rm -r d` omits a new upstream file in `d`, which `--ours .` deletes. | Lost paths become changes only with a choice. | Revert them unless `--theirs` covers them. |
+| A path of a surviving merged commit conflicted beside a lost commit, and the advised `--ours` reverted another writer's lines. | A merged path did not record its commit. | `SavedPath.commit_generation` records it. |
+| After a live rebase had updated a lost commit's path, `rebase` deleted the only copy. | The live rebase reset the path's generation. | It keeps `commit_generation`. |
+| The surviving commits that a resumed mount inherits counted as lost. | The check used only the mount's own ID. | A checkpoint has the IDs of the original mounts. |
+| The conflict of a lost `rm -r d` omitted a new upstream file in `d`, which `--ours .` deleted. | Lost paths became changes only with a choice. | They are changes unless `--theirs` covers them. |
+| `drain --checkpoint` exited 0 although a mount had a lost commit's only copy. | It skipped an unchanged mount without the check. | It fails for that mount with `base_expired`. |
 
-- **Mitigation:** The conflict says that the executor cannot tell, and to compare both versions. The proposed fixes are untested.
-- **Tests:** `TestLostCommitsAreDistinguishedFromSurvivingOnes` and `TestLostCommitConflictsAfterALiveRebase` in `test/backup`, as expected failures.
+- **Cost:** A few bytes for each saved path. In a cluster that has recovered from a loss, `drain --checkpoint` needs storage for each mount that has committed.
+- **Limits:** An earlier release recorded no `commit_generation`. A path that it merged conflicts beside any lost commit, and a path that it updated in a live rebase does not conflict.
+- **Tests:** `TestLostCommitsAreDistinguishedFromSurvivingOnes` and `TestLostCommitConflictsAfterALiveRebase` in `test/backup`.

@@ -372,9 +372,11 @@ type SavedPath struct {
 	// Identifies the content that this change had when the mount resumed it.
 	ResumedDigest []byte `protobuf:"bytes,60,opt,name=resumed_digest,json=resumedDigest,proto3" json:"resumed_digest,omitempty"`
 	// The run moved a saved file to the path, so no exclude or regenerable rule applies to it until it is saved.
-	IsRetained    bool `protobuf:"varint,30,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRetained bool `protobuf:"varint,30,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// The mount's last commit of the path, verbatim or merged. A live rebase keeps it. 0 if there is none, or an earlier release made it.
+	CommitGeneration uint64 `protobuf:"varint,31,opt,name=commit_generation,json=commitGeneration,proto3" json:"commit_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SavedPath) Reset() {
@@ -489,6 +491,13 @@ func (x *SavedPath) GetIsRetained() bool {
 		return x.IsRetained
 	}
 	return false
+}
+
+func (x *SavedPath) GetCommitGeneration() uint64 {
+	if x != nil {
+		return x.CommitGeneration
+	}
+	return 0
 }
 
 // Identifies a checkpointed new file after a rename.
@@ -660,8 +669,10 @@ type CheckpointDescription struct {
 	// The changed files that a power loss may have left incomplete.
 	TornPaths [][]byte `protobuf:"bytes,8,rep,name=torn_paths,json=tornPaths,proto3" json:"torn_paths,omitempty"`
 	// The number of changed files by content key that do not count against a size limit.
-	ExemptFiles   map[string]int64 `protobuf:"bytes,9,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Layouts       []*FileLayout    `protobuf:"bytes,30,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	ExemptFiles map[string]int64 `protobuf:"bytes,9,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Layouts     []*FileLayout    `protobuf:"bytes,30,rep,name=layouts,proto3" json:"layouts,omitempty"`
+	// The LocalMount.id of the original mount. Earlier releases omit it.
+	MountId       []byte `protobuf:"bytes,31,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +773,13 @@ func (x *CheckpointDescription) GetExemptFiles() map[string]int64 {
 func (x *CheckpointDescription) GetLayouts() []*FileLayout {
 	if x != nil {
 		return x.Layouts
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetMountId() []byte {
+	if x != nil {
+		return x.MountId
 	}
 	return nil
 }
@@ -1076,8 +1094,10 @@ type CommitState struct {
 	// The sequence number of the mount's last change set. A rebase keeps it.
 	ChangeSetCount uint64 `protobuf:"varint,5,opt,name=change_set_count,json=changeSetCount,proto3" json:"change_set_count,omitempty"`
 	// The change sets whose paths the executor has forgotten. Any change may belong to them.
-	ForgottenChangeSetIds [][]byte             `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
-	AcknowledgedRefusal   *AcknowledgedRefusal `protobuf:"bytes,22,opt,name=acknowledged_refusal,json=acknowledgedRefusal,proto3" json:"acknowledged_refusal,omitempty"`
+	ForgottenChangeSetIds [][]byte `protobuf:"bytes,6,rep,name=forgotten_change_set_ids,json=forgottenChangeSetIds,proto3" json:"forgotten_change_set_ids,omitempty"`
+	// The IDs of the mounts whose commits this one inherits from a checkpoint, by the last inherited generation of each.
+	InheritedMountIds   map[uint64][]byte    `protobuf:"bytes,31,rep,name=inherited_mount_ids,json=inheritedMountIds,proto3" json:"inherited_mount_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AcknowledgedRefusal *AcknowledgedRefusal `protobuf:"bytes,22,opt,name=acknowledged_refusal,json=acknowledgedRefusal,proto3" json:"acknowledged_refusal,omitempty"`
 	// The acknowledgement_id of the last request that was opened while no commit was pending. It identifies that request's record.
 	LastAcknowledgementId string `protobuf:"bytes,23,opt,name=last_acknowledgement_id,json=lastAcknowledgementId,proto3" json:"last_acknowledgement_id,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1173,6 +1193,13 @@ func (x *CommitState) GetChangeSetCount() uint64 {
 func (x *CommitState) GetForgottenChangeSetIds() [][]byte {
 	if x != nil {
 		return x.ForgottenChangeSetIds
+	}
+	return nil
+}
+
+func (x *CommitState) GetInheritedMountIds() map[uint64][]byte {
+	if x != nil {
+		return x.InheritedMountIds
 	}
 	return nil
 }
@@ -1399,7 +1426,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe4\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x91\x04\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1415,7 +1442,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x11checkpointed_file\x18\x16 \x01(\v2\x1b.snapws.v1.CheckpointedFileR\x10checkpointedFile\x12%\n" +
 	"\x0eresumed_digest\x18< \x01(\fR\rresumedDigest\x12\x1f\n" +
 	"\vis_retained\x18\x1e \x01(\bR\n" +
-	"isRetainedJ\x04\b\x15\x10\x16\"\x86\x01\n" +
+	"isRetained\x12+\n" +
+	"\x11commit_generation\x18\x1f \x01(\x04R\x10commitGenerationJ\x04\b\x15\x10\x16\"\x86\x01\n" +
 	"\x10CheckpointedFile\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12#\n" +
@@ -1430,7 +1458,7 @@ const file_mount_proto_rawDesc = "" +
 	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
-	"isTimeOnly\"\xc3\x04\n" +
+	"isTimeOnly\"\xde\x04\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1444,7 +1472,8 @@ const file_mount_proto_rawDesc = "" +
 	"\n" +
 	"torn_paths\x18\b \x03(\fR\ttornPaths\x12T\n" +
 	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x12/\n" +
-	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x1a>\n" +
+	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x12\x19\n" +
+	"\bmount_id\x18\x1f \x01(\fR\amountId\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"?\n" +
@@ -1473,7 +1502,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
 	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x128\n" +
 	"\vown_changes\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\n" +
-	"ownChanges\"\xda\x04\n" +
+	"ownChanges\"\xff\x05\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1486,9 +1515,13 @@ const file_mount_proto_rawDesc = "" +
 	"\vsuperseding\x18\x15 \x01(\v2\x18.snapws.v1.CommitOutcomeR\vsuperseding\x120\n" +
 	"\arebased\x18( \x01(\v2\x16.snapws.v1.RebasedBaseR\arebased\x12(\n" +
 	"\x10change_set_count\x18\x05 \x01(\x04R\x0echangeSetCount\x127\n" +
-	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x12Q\n" +
+	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x12]\n" +
+	"\x13inherited_mount_ids\x18\x1f \x03(\v2-.snapws.v1.CommitState.InheritedMountIdsEntryR\x11inheritedMountIds\x12Q\n" +
 	"\x14acknowledged_refusal\x18\x16 \x01(\v2\x1e.snapws.v1.AcknowledgedRefusalR\x13acknowledgedRefusal\x126\n" +
-	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\"\xb9\x01\n" +
+	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\x1aD\n" +
+	"\x16InheritedMountIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb9\x01\n" +
 	"\x13AcknowledgedRefusal\x12-\n" +
 	"\x12acknowledgement_id\x18\x01 \x01(\tR\x11acknowledgementId\x129\n" +
 	"\fopen_request\x18\x02 \x01(\v2\x16.snapws.v1.OpenRequestR\vopenRequest\x128\n" +
@@ -1517,7 +1550,7 @@ func file_mount_proto_rawDescGZIP() []byte {
 	return file_mount_proto_rawDescData
 }
 
-var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_mount_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_mount_proto_goTypes = []any{
 	(*LocalMount)(nil),            // 0: snapws.v1.LocalMount
 	(*SavedPath)(nil),             // 1: snapws.v1.SavedPath
@@ -1534,57 +1567,59 @@ var file_mount_proto_goTypes = []any{
 	nil,                           // 12: snapws.v1.LocalMount.LabelsEntry
 	nil,                           // 13: snapws.v1.LocalMount.ExemptFilesEntry
 	nil,                           // 14: snapws.v1.CheckpointDescription.ExemptFilesEntry
-	(*WorkspaceInfo)(nil),         // 15: snapws.v1.WorkspaceInfo
-	(*Owner)(nil),                 // 16: snapws.v1.Owner
-	(*MountRequest)(nil),          // 17: snapws.v1.MountRequest
-	(*Entry)(nil),                 // 18: snapws.v1.Entry
-	(ChangeRole)(0),               // 19: snapws.v1.ChangeRole
-	(*Command)(nil),               // 20: snapws.v1.Command
-	(*CommitResponse)(nil),        // 21: snapws.v1.CommitResponse
-	(*PathRules)(nil),             // 22: snapws.v1.PathRules
-	(*Error)(nil),                 // 23: snapws.v1.Error
-	(*CommitRequest)(nil),         // 24: snapws.v1.CommitRequest
-	(*Precondition)(nil),          // 25: snapws.v1.Precondition
+	nil,                           // 15: snapws.v1.CommitState.InheritedMountIdsEntry
+	(*WorkspaceInfo)(nil),         // 16: snapws.v1.WorkspaceInfo
+	(*Owner)(nil),                 // 17: snapws.v1.Owner
+	(*MountRequest)(nil),          // 18: snapws.v1.MountRequest
+	(*Entry)(nil),                 // 19: snapws.v1.Entry
+	(ChangeRole)(0),               // 20: snapws.v1.ChangeRole
+	(*Command)(nil),               // 21: snapws.v1.Command
+	(*CommitResponse)(nil),        // 22: snapws.v1.CommitResponse
+	(*PathRules)(nil),             // 23: snapws.v1.PathRules
+	(*Error)(nil),                 // 24: snapws.v1.Error
+	(*CommitRequest)(nil),         // 25: snapws.v1.CommitRequest
+	(*Precondition)(nil),          // 26: snapws.v1.Precondition
 }
 var file_mount_proto_depIdxs = []int32{
-	15, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
-	16, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
-	16, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
+	16, // 0: snapws.v1.LocalMount.workspace:type_name -> snapws.v1.WorkspaceInfo
+	17, // 1: snapws.v1.LocalMount.owner:type_name -> snapws.v1.Owner
+	17, // 2: snapws.v1.LocalMount.creator:type_name -> snapws.v1.Owner
 	12, // 3: snapws.v1.LocalMount.labels:type_name -> snapws.v1.LocalMount.LabelsEntry
 	13, // 4: snapws.v1.LocalMount.exempt_files:type_name -> snapws.v1.LocalMount.ExemptFilesEntry
-	17, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
-	18, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
-	19, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
+	18, // 5: snapws.v1.LocalMount.request:type_name -> snapws.v1.MountRequest
+	19, // 6: snapws.v1.SavedPath.entry:type_name -> snapws.v1.Entry
+	20, // 7: snapws.v1.SavedPath.role:type_name -> snapws.v1.ChangeRole
 	2,  // 8: snapws.v1.SavedPath.checkpointed_file:type_name -> snapws.v1.CheckpointedFile
-	20, // 9: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
+	21, // 9: snapws.v1.PendingCommit.command:type_name -> snapws.v1.Command
 	1,  // 10: snapws.v1.PendingCommit.saved_paths:type_name -> snapws.v1.SavedPath
-	21, // 11: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
-	18, // 12: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
-	22, // 13: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
+	22, // 11: snapws.v1.PendingCommit.response:type_name -> snapws.v1.CommitResponse
+	19, // 12: snapws.v1.CheckpointDescription.changes:type_name -> snapws.v1.Entry
+	23, // 13: snapws.v1.CheckpointDescription.rules:type_name -> snapws.v1.PathRules
 	9,  // 14: snapws.v1.CheckpointDescription.state:type_name -> snapws.v1.CommitState
 	1,  // 15: snapws.v1.CheckpointDescription.saved_paths:type_name -> snapws.v1.SavedPath
 	6,  // 16: snapws.v1.CheckpointDescription.directories:type_name -> snapws.v1.DirectoryLocation
 	14, // 17: snapws.v1.CheckpointDescription.exempt_files:type_name -> snapws.v1.CheckpointDescription.ExemptFilesEntry
 	5,  // 18: snapws.v1.CheckpointDescription.layouts:type_name -> snapws.v1.FileLayout
-	21, // 19: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
-	23, // 20: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
-	24, // 21: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
-	24, // 22: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
-	23, // 23: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
-	25, // 24: snapws.v1.OpenRequest.own_changes:type_name -> snapws.v1.Precondition
+	22, // 19: snapws.v1.CommitOutcome.response:type_name -> snapws.v1.CommitResponse
+	24, // 20: snapws.v1.CommitOutcome.error:type_name -> snapws.v1.Error
+	25, // 21: snapws.v1.CommitOutcome.preconditions:type_name -> snapws.v1.CommitRequest
+	25, // 22: snapws.v1.OpenRequest.request:type_name -> snapws.v1.CommitRequest
+	24, // 23: snapws.v1.OpenRequest.conflict:type_name -> snapws.v1.Error
+	26, // 24: snapws.v1.OpenRequest.own_changes:type_name -> snapws.v1.Precondition
 	3,  // 25: snapws.v1.CommitState.pending:type_name -> snapws.v1.PendingCommit
 	7,  // 26: snapws.v1.CommitState.unreported:type_name -> snapws.v1.CommitOutcome
 	8,  // 27: snapws.v1.CommitState.open_request:type_name -> snapws.v1.OpenRequest
 	7,  // 28: snapws.v1.CommitState.superseding:type_name -> snapws.v1.CommitOutcome
 	11, // 29: snapws.v1.CommitState.rebased:type_name -> snapws.v1.RebasedBase
-	10, // 30: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
-	8,  // 31: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
-	7,  // 32: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 30: snapws.v1.CommitState.inherited_mount_ids:type_name -> snapws.v1.CommitState.InheritedMountIdsEntry
+	10, // 31: snapws.v1.CommitState.acknowledged_refusal:type_name -> snapws.v1.AcknowledgedRefusal
+	8,  // 32: snapws.v1.AcknowledgedRefusal.open_request:type_name -> snapws.v1.OpenRequest
+	7,  // 33: snapws.v1.AcknowledgedRefusal.unreported:type_name -> snapws.v1.CommitOutcome
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_mount_proto_init() }
@@ -1601,7 +1636,7 @@ func file_mount_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mount_proto_rawDesc), len(file_mount_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

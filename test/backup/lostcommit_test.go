@@ -1,15 +1,13 @@
 package backup_test
 
 import (
-	"fmt"
 	"os/exec"
-	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
-	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -57,22 +55,15 @@ func (f *lostCommitFixture) stopSurvivor() {
 	f.Storage[0].Kill()
 }
 
-func (f *lostCommitFixture) expectWrongConflicts(directory, correctPaths, wrongPaths string) {
+func (f *lostCommitFixture) listRebaseConflicts(directory string) (paths []string) {
 	_, err := f.executor.Rebase(f.t.Context(), directory, client.RebaseOptions{})
-	var paths []string
-	if err != nil {
-		var failure *client.Error
-		require.ErrorAs(f.t, err, &failure)
-		for _, conflict := range failure.Conflicts {
-			paths = append(paths, conflict.Path)
-		}
+	var failure *client.Error
+	require.ErrorAs(f.t, err, &failure)
+	require.ErrorContains(f.t, err, "compare both versions before choosing")
+	for _, conflict := range failure.Conflicts {
+		paths = append(paths, conflict.Path)
 	}
-	expectedfailure.Run(f.t, "lost-commit-check-chose-wrong-paths", `^the conflicts are "`+wrongPaths+`"$`, func() error {
-		if actualPaths := strings.Join(paths, " "); actualPaths != correctPaths {
-			return fmt.Errorf("the conflicts are %q", actualPaths)
-		}
-		return nil
-	})
+	return paths
 }
 
 func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
@@ -99,16 +90,10 @@ func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
 			require.ErrorIs(t, executor.Unmount(ctx, directory, client.UnmountOptions{}), client.ErrBaseExpired)
 			_, err := executor.Rebase(ctx, directory, client.RebaseOptions{Merge: client.MergeUnion})
 			require.ErrorIs(t, err, client.ErrConflict)
-			require.ErrorContains(t, err, "compare both versions before choosing")
 		}
-		result, err := executor.DrainWithCheckpoints(ctx, client.CheckpointOptions{})
-		require.ErrorIs(t, err, client.ErrBaseExpired)
-		require.Len(t, result.Failed, 2)
-		_, err = executor.SetDraining(ctx, false)
-		require.NoError(t, err)
 		require.NoError(t, executor.Unmount(ctx, stored, client.UnmountOptions{}))
 
-		_, err = executor.Rebase(ctx, lost, client.RebaseOptions{Ours: []string{"."}, Theirs: []string{"log", "new/dropped"}})
+		_, err := executor.Rebase(ctx, lost, client.RebaseOptions{Ours: []string{"."}, Theirs: []string{"log", "new/dropped"}})
 		require.NoError(t, err)
 		f.commitScript(lost, "true")
 		_, err = executor.Rebase(ctx, merged, client.RebaseOptions{Ours: []string{"log"}})
@@ -121,7 +106,7 @@ func TestMountKeepsTheFilesOfALostCommit(t *testing.T) {
 
 func TestLostCommitsAreDistinguishedFromSurvivingOnes(t *testing.T) {
 	t.Parallel()
-	f := newLostCommitFixture(t, testcluster.Config{})
+	f, ctx := newLostCommitFixture(t, testcluster.Config{}), t.Context()
 	original := f.createMount()
 	f.commitScript(original, "mkdir directory; echo 0 >directory/old; echo 0 >log; echo 0 >inherited")
 	resumed := f.resumeMount(original)
@@ -135,9 +120,19 @@ func TestLostCommitsAreDistinguishedFromSurvivingOnes(t *testing.T) {
 	f.DeclareLost()
 	f.commitScript(f.createMount(), "echo 2 >directory/upstream")
 
-	f.expectWrongConflicts(merged, "new", "log new")
-	f.expectWrongConflicts(resumedTwice, "", "inherited log")
-	f.expectWrongConflicts(deleting, "directory directory/old directory/upstream", "directory directory/old")
+	assert.Equal(t, []string{"new"}, f.listRebaseConflicts(merged))
+	assert.Equal(t, []string{"resumed"}, f.listRebaseConflicts(resumed))
+	assert.Equal(t, []string{"directory", "directory/old", "directory/upstream"}, f.listRebaseConflicts(deleting))
+	_, err := f.executor.Rebase(ctx, resumedTwice, client.RebaseOptions{})
+	result, drainErr := f.executor.DrainWithCheckpoints(ctx, client.CheckpointOptions{})
+	var failedPaths []string
+	for _, mount := range result.Failed {
+		failedPaths = append(failedPaths, mount.Path)
+	}
+	assert.ElementsMatch(t, []string{merged, resumed, deleting}, failedPaths)
+	require.NoError(t, err)
+	require.ErrorIs(t, drainErr, client.ErrBaseExpired)
+	require.Equal(t, "other\n", f.runScript(resumedTwice, "cat inherited"))
 }
 
 func TestLostCommitConflictsAfterALiveRebase(t *testing.T) {
@@ -155,5 +150,9 @@ func TestLostCommitConflictsAfterALiveRebase(t *testing.T) {
 	f.Executors[0].Restart()
 	f.commitScript(f.createMount(), "echo 1 >unrelated")
 
-	f.expectWrongConflicts(directory, "log", "")
+	require.Equal(t, []string{"log"}, f.listRebaseConflicts(directory))
+	_, err = f.executor.Rebase(t.Context(), directory, client.RebaseOptions{Ours: []string{"log"}})
+	require.NoError(t, err)
+	f.commitScript(directory, "true")
+	require.Equal(t, "0\nother\nlost\n", f.runScript(f.createMount(), "cat log"))
 }

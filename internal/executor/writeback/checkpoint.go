@@ -52,7 +52,7 @@ func (l *CommitState) Checkpoint(ctx context.Context, capture *snapshot.Capture,
 	if err != nil {
 		return nil, err
 	}
-	description.HasReadFailed = options.HasReadFailed
+	description.HasReadFailed, description.MountId = options.HasReadFailed, l.mountID.Bytes()
 	description.ExemptFiles = capture.CountExemptFiles(l.base.Tree(), l.record.GetExemptFiles())
 	encoded, err := proto.Marshal(description)
 	if err != nil {

@@ -34,6 +34,8 @@ type savedPath struct {
 	directoryID    snapshot.DirectoryID
 	changeSetID    string
 	resumedDigest  string
+	// commitGeneration is 0 if the mount has not committed the path, or the generation is unknown.
+	commitGeneration uint64
 }
 
 // CommitState is what one mount remembers between commits. The caller serializes its use.
@@ -120,11 +122,15 @@ func (l *CommitState) addSaved(messages []*pb.SavedPath) error {
 			return fmt.Errorf("saved path of mount %s: %w", l.mountID, err)
 		}
 		entries[index] = entry
+		commitGeneration := message.GetCommitGeneration()
+		if !message.GetDiverged() { // An earlier release stored only the base.
+			commitGeneration = max(commitGeneration, message.GetBaseGeneration())
+		}
 		l.saved[entry.Path] = savedPath{
 			baseGeneration: manifest.Generation(message.GetBaseGeneration()), diverged: message.GetDiverged(),
 			hasLocalTime: message.GetHasLocalTime(), directoryID: snapshot.DirectoryID(message.GetDirectoryId()),
 			changeSetID: string(message.GetChangeSetId()), resumedDigest: string(message.GetResumedDigest()),
-			isRetained: message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID,
+			isRetained: message.GetIsRetained() || message.GetDirectoryId() == releasedRetainedID, commitGeneration: commitGeneration,
 		}
 		if file := message.GetCheckpointedFile(); file != nil {
 			l.checkpointedFiles[entry.Path] = file
@@ -156,6 +162,11 @@ func (l *CommitState) getMinIndex() uint64 {
 // update stores the next state, and then adopts it.
 func (l *CommitState) update(update mountstore.Update, durability mountstore.Durability) error {
 	update.DeletesPendingPages = l.state.GetPending().GetPageCount() > 0 && update.State.GetPending() != l.state.GetPending()
+	for _, saved := range update.SavedPaths {
+		if saved.GetCommitGeneration() == 0 {
+			saved.CommitGeneration = l.saved[string(saved.GetEntry().GetPath())].commitGeneration
+		}
+	}
 	if !l.isTransient {
 		if err := l.store.Apply(l.mountID, update, durability); err != nil {
 			return err
@@ -176,7 +187,7 @@ func (l *CommitState) newState() *pb.CommitState {
 	return &pb.CommitState{
 		OpenRequest: l.state.GetOpenRequest(), Unreported: l.state.GetUnreported(), Superseding: l.state.GetSuperseding(),
 		LastGeneration: l.state.GetLastGeneration(), LastIndex: l.state.GetLastIndex(), Rebased: l.GetRebased(),
-		ChangeSetCount: l.state.GetChangeSetCount(), ForgottenChangeSetIds: l.state.GetForgottenChangeSetIds(),
+		ChangeSetCount: l.state.GetChangeSetCount(), ForgottenChangeSetIds: l.state.GetForgottenChangeSetIds(), InheritedMountIds: l.state.GetInheritedMountIds(),
 		AcknowledgedRefusal: l.state.GetAcknowledgedRefusal(), LastAcknowledgementId: l.state.GetLastAcknowledgementId(),
 	}
 }

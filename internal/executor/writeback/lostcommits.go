@@ -12,7 +12,8 @@ import (
 )
 
 // After declare-lost or a restore, storage can lack commits that savedTree includes, so the mount has the only copy of their files.
-// A loss ends the mount's pin. A commit that was collected since, or inherited from a checkpoint, cannot be told from a lost one and counts as lost.
+// A loss ends the mount's pin. A commit that was collected since, or inherited from an earlier release's checkpoint,
+// cannot be told from a lost one and counts as lost.
 
 const reasonLostCommit = "storage recovered from a loss, and the executor cannot tell whether this mount's commit of the path was lost or superseded: " +
 	"compare both versions before choosing, because --ours overwrites what other writers have committed"
@@ -32,19 +33,37 @@ func (l *CommitState) findLastStoredCommit(ctx context.Context) (uint64, error) 
 	}
 	for low < high {
 		middle := low + (high-low)/2
-		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, &pb.FindCommittedChangesRequest{
-			WorkspaceId: l.workspaceID.Bytes(), MountId: l.mountID.Bytes(), LastGeneration: middle,
-		})
+		hasCommit, err := l.hasStoredCommitAfter(ctx, middle)
 		if err != nil && !apierror.HasCode(err, apierror.NotFound) { // The workspace can be lost too.
 			return 0, err
 		}
-		if response.GetHasLaterCommit() {
+		if hasCommit {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
 	return low, nil
+}
+
+// hasStoredCommitAfter reports whether storage has a commit after generation that the mount made or inherits.
+// A commit that the original made after the checkpoint proves the inherited ones, because a loss ends every pin.
+func (l *CommitState) hasStoredCommitAfter(ctx context.Context, generation uint64) (bool, error) {
+	mountIDs := [][]byte{l.mountID.Bytes()}
+	for lastGeneration, mountID := range l.state.GetInheritedMountIds() {
+		if lastGeneration > generation {
+			mountIDs = append(mountIDs, mountID)
+		}
+	}
+	for _, mountID := range mountIDs {
+		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, &pb.FindCommittedChangesRequest{
+			WorkspaceId: l.workspaceID.Bytes(), MountId: mountID, LastGeneration: generation,
+		})
+		if err != nil || response.GetHasLaterCommit() {
+			return response.GetHasLaterCommit(), err
+		}
+	}
+	return false, nil
 }
 
 // CheckNoLostCommit fails if storage has lost a commit of the mount. It asks storage only in a cluster that has recovered from a loss.
@@ -66,8 +85,9 @@ func (l *CommitState) listLostPaths(ctx context.Context, head manifest.Tree) ([]
 		return nil, err
 	}
 	return slices.DeleteFunc(sortKeys(l.saved), func(path string) bool {
-		saved := l.saved[path] // A diverged path does not record the generation of its commit.
-		return !saved.diverged && uint64(saved.baseGeneration) <= lastStored || l.savedTree.Get(path).HasSameContent(head.Get(path))
+		saved := l.saved[path]
+		mayBeLost := saved.commitGeneration > lastStored || saved.diverged && saved.commitGeneration == 0
+		return !mayBeLost || l.savedTree.Get(path).HasSameContent(head.Get(path))
 	}), nil
 }
 

@@ -38,7 +38,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	getChoice := (&merger{choices: choices}).getChoice
-	if keptPaths := slices.DeleteFunc(slices.Clone(lostPaths), func(path string) bool { return getChoice(path) != ours }); len(keptPaths) > 0 {
+	if keptPaths := slices.DeleteFunc(slices.Clone(lostPaths), func(path string) bool { return getChoice(path) == theirs }); len(keptPaths) > 0 {
 		defer func(original manifest.Tree) { l.savedTree = original }(l.savedTree)
 		l.savedTree = revertSavedPaths(l.savedTree, head.Tree(), keptPaths)
 	}

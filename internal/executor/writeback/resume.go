@@ -170,6 +170,10 @@ func (p *ResumePlan) Inherit(ctx context.Context, captureMount CaptureFunc) (err
 	clearBaseFileIDs(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	markResumedChanges(description.GetSavedPaths(), l.base.Tree(), p.Changes)
 	state := &pb.CommitState{}
+	if lastGeneration := description.GetState().GetLastGeneration(); lastGeneration > 0 && len(description.GetMountId()) > 0 {
+		// The merge overwrites this element if the original had inherited lastGeneration too.
+		state.InheritedMountIds = map[uint64][]byte{lastGeneration: description.GetMountId()}
+	}
 	proto.Merge(state, description.GetState())
 	return l.update(mountstore.Update{State: state, SavedPaths: description.GetSavedPaths()}, mountstore.Deferred)
 }

@@ -313,6 +313,7 @@ func (c *commit) listSavedTimes() (messages []*pb.SavedPath, err error) {
 		}
 		saved := c.saved[w.entry.Path]
 		message := &pb.SavedPath{Entry: w.entry.ToProto(), BaseGeneration: uint64(saved.baseGeneration), Diverged: saved.diverged, IsTimeOnly: true, Role: w.role}
+		message.CommitGeneration = saved.commitGeneration
 		if message.ChangeSetId, message.ResumedDigest = []byte(saved.changeSetID), []byte(saved.resumedDigest); w.entry.Kind == manifest.File {
 			message.DirectoryId = uint64(c.capture.FindFileOrigin(w.entry.Path).ID)
 		}
@@ -396,6 +397,9 @@ func applyResult(savedPaths []*pb.SavedPath, result *pb.Result, response *pb.Com
 			response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: saved.GetEntry().GetPath(), Reason: reasonStaleRegenerable})
 		} else if saved.GetRole() == roleOutput && omissions.GetBackdatesOutputs() {
 			response.Skipped = append(response.Skipped, &pb.SkippedPath{Path: saved.GetEntry().GetPath(), Reason: reasonStaleOutput})
+		}
+		if !saved.GetIsTimeOnly() && !omissions.GetIsComplete() {
+			saved.CommitGeneration = result.GetGeneration().GetGeneration()
 		}
 		switch {
 		case saved.GetIsTimeOnly(), saved.GetDiverged():
