@@ -49,13 +49,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
-### [After storage lost a mount's commit, `rebase` can delete its only copy, or conflict on the wrong paths](bugs/lost-commit-check-chose-wrong-paths.md)
-
-- **Trigger:** A loss follows a live rebase, a merged commit, a resumed checkpoint or a directory's deletion (V3, C1, P3).
-- **Cause:** A saved path records neither its last commit nor the mount that made it, and becomes a change only with a choice.
-- **Why no fix:** The journal file proposes one, which is untested.
-- **Test:** `TestLostCommitsAreDistinguishedFromSurvivingOnes` and `TestLostCommitConflictsAfterALiveRebase` in `test/backup`, as expected failures.
-
 ### [A collected commit is reported as possibly lost](bugs/collected-commit-is-reported-as-possibly-lost.md)
 
 - **Trigger:** In a cluster that has recovered from a loss, a mount's pin ends and its commit is collected.
