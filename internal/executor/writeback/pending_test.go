@@ -61,8 +61,10 @@ func TestPendingCommitOutcomes(t *testing.T) {
 		lastGeneration uint64
 		isKept         bool
 	}{
-		"accepted":             {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5, commitGeneration: 5}, 5, true},
-		"omitted":              {&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, &savedPath{diverged: true, commitGeneration: 5}, 5, true},
+		"accepted": {&pb.Result{Generation: generation}, &savedPath{baseGeneration: 5, commitGeneration: 5}, 5, true},
+		"omitted": {
+			&pb.Result{Generation: generation, Omissions: &pb.Omissions{OmitsRegenerable: true}}, &savedPath{diverged: true, commitGeneration: 5}, 5, true,
+		},
 		"wholly omitted":       {&pb.Result{Omissions: &pb.Omissions{OmitsRegenerable: true, IsComplete: true}}, &savedPath{diverged: true}, 0, true},
 		"key of another mount": {&pb.Result{Generation: generation, Replayed: true}, nil, 0, true},
 		"conflict":             {refuse(apierror.Conflict), nil, 0, true},
