@@ -49,13 +49,6 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
-### [A collected commit is reported as possibly lost](bugs/collected-commit-is-reported-as-possibly-lost.md)
-
-- **Trigger:** In a cluster that has recovered from a loss, a mount's pin ends and its commit is collected.
-- **Cause:** A loss and a collection both remove the generation's record.
-- **Why no fix:** By the code, the fence index does not prove that nothing was lost. No fix was tried.
-- **Test:** `TestCollectedCommitIsReportedAsPossiblyLost` in `test/backup`, as an expected failure.
-
 ### [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
@@ -249,6 +242,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A conflict would refuse most merges of programs that write a hash table in random order.
 - **Test:** `TestMergeJSONDropsAContradictoryReordering` in `internal/executor/textmerge`, as an expected failure.
 
+### [A collected commit is reported as possibly lost](bugs/collected-commit-is-reported-as-possibly-lost.md)
+
+- **Trigger:** In a cluster that has recovered from a loss, a mount's pin ends and its commit is collected.
+- **Cause:** A loss and a collection both remove the generation's record.
+- **Why no fix:** By the code, the fence index does not prove that nothing was lost. No fix was tried.
+- **Test:** `TestCollectedCommitIsReportedAsPossiblyLost` in `test/backup`, as an expected failure.
+
 ### [A healthy mount is refused as `base_damaged`](bugs/check-for-torn-files-refuses-too-much.md)
 
 - **Trigger:** On a copy, or an overlay without a size limit: a file is emptied after the executor's last orderly stop, and the machine reboots cleanly. Or another program's writeback fails on that file system within 10 s before the mount (M8, X1).
@@ -352,6 +352,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, and until its executor has had a response from the recovered cluster.
+- A rebase [can delete the only copy of a lost commit's path](bugs/lost-commit-check-chose-wrong-paths.md) that an earlier release updated in a live rebase. A path that such a release merged conflicts beside any lost commit.
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length, or [an append and a `touch -r`](bugs/confirmation-after-a-write-is-lost.md) whose reference was written after the power loss and read later.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
