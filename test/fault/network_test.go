@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
-	"github.com/vishvananda/netlink"
 
 	"github.com/quillfern/snapws/internal/platform/pidfile"
 	"github.com/quillfern/snapws/test/testcluster"
@@ -179,13 +178,13 @@ func (n *network) relayConnection(front net.Conn, server *testcluster.Node, back
 // One scan serves all connections that wait for it, because a failover opens hundreds at once.
 func (n *network) findSource(connection net.Conn) *testcluster.Node {
 	acceptTime := time.Now()
-	socket, err := netlink.SocketGet(connection.RemoteAddr(), connection.LocalAddr())
+	inode, err := getPeerInode(connection)
 	if err != nil {
 		return nil
 	}
 	n.scanMutex.Lock()
 	defer n.scanMutex.Unlock()
-	target := fmt.Sprintf("socket:[%d]", socket.INode)
+	target := fmt.Sprintf("socket:[%d]", inode)
 	if n.owners[target] == nil && n.scanTime.Before(acceptTime) {
 		n.scanDescriptors()
 	}
