@@ -46,7 +46,7 @@ func TestPeerInodeDistinguishesConnectionsWithEqualPorts(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	sourcePort := 0
-	for _, host := range []string{"127.0.77.1", "127.0.77.2"} {
+	for _, host := range []string{"127.0.77.1", "127.0.77.2", "127.0.77.3"} {
 		sender, err := net.DialTCP("tcp", &net.TCPAddr{IP: net.ParseIP(host), Port: sourcePort}, listener.Addr().(*net.TCPAddr))
 		require.NoError(t, err)
 		defer sender.Close()
