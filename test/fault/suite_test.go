@@ -115,6 +115,8 @@ func (s *suite) prepareNode(n *node) {
 	n.Environment = []string{clockVariable + "=" + getClockPath(n)}
 	if testcluster.HasPrivilege() {
 		s.disks[n] = attachDisk(s.t, n)
+	} else { // A fault can copy the data directory before the node has created it.
+		require.NoError(s.t, os.MkdirAll(n.DataDirectory, 0o700))
 	}
 	if n.Client != nil {
 		s.executors[n] = &workload.Executor{Name: n.Name, Client: n.Client}
