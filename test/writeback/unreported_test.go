@@ -287,6 +287,32 @@ func TestRequestKeyOnItsOwnMount(t *testing.T) {
 	r.failCommit(toFork, client.ErrNotFound)
 }
 
+func TestRepeatedKeySupersedesOnlyAnEarlierUnreportedResult(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Config{})
+	lossyClient, keyed := newClientWithoutReplies(t, cluster), client.CommitOptions{RequestID: "empty"}
+	requireResult := func(r *run, options client.CommitOptions, generation uint64, isChanged bool) {
+		t.Helper()
+		result := r.commit(options)
+		require.Equal(t, []any{generation, isChanged}, []any{result.Generation, result.Changed})
+	}
+	for _, isRebased := range []bool{false, true} {
+		w, generation := newWorkspace(t, cluster, ""), uint64(2)
+		r := w.mount(0, "echo 1 > output").commitWithoutReply(lossyClient, client.CommitOptions{RequestID: "first"})
+		if isRebased {
+			w.change("echo 1 > other")
+			r.rebase(client.RebaseOptions{})
+			generation++
+		}
+		requireResult(r.commitWithoutReply(lossyClient, keyed), keyed, generation, false)
+		requireResult(r, plain, generation, false)
+
+		r.execute("echo 2 > output").commitWithoutReply(lossyClient, plain)
+		requireResult(r, keyed, generation, false)
+		requireResult(r, plain, generation+1, true)
+	}
+}
+
 func TestKeyedMountWaitsForItsRecovery(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1, ExecutorCount: 1})

@@ -49,7 +49,7 @@ func (l *CommitState) AnswerCommit(ctx context.Context, request *pb.CommitReques
 	open := l.state.GetOpenRequest()
 	if response, err := l.findOwnResponse(ctx, request); response != nil || err != nil {
 		isOpen := open != nil && open.GetRequest().GetRequestKey() == request.GetRequestKey()
-		return Answer{response, err, err == nil && isOpen}
+		return Answer{response, err, err == nil && (isOpen || open == nil && supersedesOutcome(response, l.state.GetUnreported()))}
 	}
 	earlier, lacksOptions, ownKey := l.state.GetUnreported(), false, request.GetRequestKey()
 	if open.GetHasUnknownConditions() {
@@ -173,6 +173,14 @@ func (l *CommitState) findOwnResponse(ctx context.Context, request *pb.CommitReq
 		return response, nil
 	}
 	return nil, nil
+}
+
+// supersedesOutcome reports whether response is that of a later commit than outcome, which may be nil.
+// Such a commit had no changes, so only its acknowledgement removes outcome (closeRequest).
+func supersedesOutcome(response *pb.CommitResponse, outcome *pb.CommitOutcome) bool {
+	unreported := outcome.GetResponse()
+	return unreported != nil && (response.GetGeneration() > unreported.GetGeneration() ||
+		response.GetGeneration() == unreported.GetGeneration() && unreported.GetChanged())
 }
 
 // checkOpenRequest returns the answer to request if it must not execute the open one.
