@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -46,6 +47,8 @@ type node struct {
 	// nextPollAt is by the known leader's ID in the poll, because a long poll reports only another leader. Client.mutex guards it.
 	nextPollAt map[uint64]time.Time
 	route      route
+	// isSilent says that the node's last loss poll failed after more than lossProbeTimeout, and that it has answered no probe since.
+	isSilent atomic.Bool
 }
 
 // Client is safe for concurrent use.
@@ -58,6 +61,8 @@ type Client struct {
 	health        *health.Tracker
 	changePolls   singleflight.Group
 	lossPolls     singleflight.Group
+	// lossProbeTimeout is how long a mount waits for a node that has isSilent set.
+	lossProbeTimeout time.Duration
 
 	mutex      sync.Mutex
 	membership *pb.Membership
@@ -85,7 +90,7 @@ func New(self *identity.Identity, httpClient *http.Client) (*Client, error) {
 // NewWithOptions is New with more sources of addresses.
 func NewWithOptions(self *identity.Identity, httpClient *http.Client, options Options) (*Client, error) {
 	client := &Client{self: self, httpClient: httpClient, dataDirectory: options.DataDirectory, leader: leaderGuess{changed: make(chan struct{})}}
-	client.health = health.NewTracker(nil)
+	client.health, client.lossProbeTimeout = health.NewTracker(nil), defaultLossProbeTimeout
 	client.mounts.slots = semaphore.NewWeighted(maxThrottledMounts)
 	if err := client.loadMembership(options); err != nil {
 		return nil, err

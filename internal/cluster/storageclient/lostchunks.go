@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/proto/pb"
 )
+
+const defaultLossProbeTimeout = 200 * time.Millisecond
 
 // discoverLoss updates MayHaveLostChunks before format version 3, because a leader of an earlier release reports no loss.
 // declare-lost changes the membership, so one conclusive poll of the nodes suffices for each membershipChangeIndex.
@@ -39,12 +42,7 @@ func (c *Client) pollUpgradedNode(ctx context.Context) (isConclusive bool) {
 	c.mutex.Unlock()
 	statuses := make(chan *pb.GetNodeStatusResponse, len(nodes))
 	for _, target := range nodes {
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-			defer cancel()
-			status, _ := c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{IsLinearizable: true}) // An error leaves status nil.
-			statuses <- status
-		}()
+		go func() { statuses <- c.pollForLoss(ctx, target) }()
 	}
 	isConclusive = true
 	for range nodes {
@@ -55,4 +53,33 @@ func (c *Client) pollUpgradedNode(ctx context.Context) (isConclusive bool) {
 		isConclusive = isConclusive && status != nil
 	}
 	return isConclusive
+}
+
+// pollForLoss returns the linearizable status of target, or nil. A silent target must first answer a probe, so that it costs pollTimeout only once.
+func (c *Client) pollForLoss(ctx context.Context, target *node) *pb.GetNodeStatusResponse {
+	if target.isSilent.Load() && !c.probeSilentNode(ctx, target) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	start := time.Now()
+	status, err := c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{IsLinearizable: true})
+	target.isSilent.Store(err != nil && time.Since(start) > c.lossProbeTimeout)
+	return status
+}
+
+// probeSilentNode reports whether target returns its local status within lossProbeTimeout. A later response still clears isSilent.
+func (c *Client) probeSilentNode(ctx context.Context, target *node) bool {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	go func() {
+		defer cancel()
+		if _, err := c.getNodeStatus(ctx, target.api, &pb.GetNodeStatusRequest{}); err == nil {
+			target.isSilent.Store(false)
+		}
+	}()
+	select {
+	case <-ctx.Done():
+	case <-time.After(c.lossProbeTimeout):
+	}
+	return !target.isSilent.Load()
 }

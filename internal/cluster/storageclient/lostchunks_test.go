@@ -2,6 +2,7 @@ package storageclient
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,27 @@ func TestMountRepeatsAFailedLossPoll(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, refuserID == 0, cluster.client.MayHaveLostChunks())
 	}
+}
+
+func TestOnlyTheFirstMountWaitsForASilentNode(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t, nil)
+	cluster.client.membershipIndex = 9 // A stale membership would start a poll of a random node.
+	cluster.membershipChangeIndex.Store(9)
+	cluster.lossReporterID.Store(3)
+	cluster.silentID.Store(3)
+	measureMount := func() time.Duration {
+		start := time.Now()
+		_, err := cluster.client.Submit(t.Context(), &pb.Command{Operation: &pb.Command_OpenMount{OpenMount: &pb.OpenMount{}}})
+		require.NoError(t, err)
+		return time.Since(start)
+	}
+	require.Greater(t, measureMount(), defaultLossProbeTimeout)
+	require.Less(t, measureMount()+measureMount(), pollTimeout)
+	require.False(t, cluster.client.MayHaveLostChunks())
+
+	cluster.silentID.Store(0)
+	cluster.client.lossProbeTimeout = pollTimeout // The result must not depend on the machine's load.
+	measureMount()
+	require.True(t, cluster.client.MayHaveLostChunks(), "the first mount after the node resumes discovers the loss")
 }
