@@ -23,6 +23,12 @@ func TestLogLacksAPendingCommitThatIsAppliedLater(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		_, err := f.client.Commit(ctx, directory, job)
+		if errors.Is(err, client.ErrUnavailable) { // The executor had no idle connection, and a paused node completes no handshake.
+			f.Storage[0].Resume()
+			_, locateErr := f.client.Locate(t.Context(), "ws")
+			require.NoError(t, locateErr)
+			f.Storage[0].Pause()
+		}
 		return errors.Is(err, client.ErrOutcomeUnknown)
 	})
 	f.executor.Kill()
