@@ -46,9 +46,13 @@ func TestDivergedLeaderStopsAnsweringAndKeepsItsState(t *testing.T) {
 	c.propose(20)
 	c.checkState(c.members...)
 	diverged := c.findLeader()
+	c.pauseElections(diverged) // After an election, runCheck can propose a second check.
 	c.overwriteRow(diverged, 15, " changed")
 	c.runCheck()
-	require.Equal(t, encodeJournalKey(5), *diverged.node.Load().checker.nextKey.Load(), "one check reads checkedRowCount rows")
+	nextKey := &diverged.node.Load().checker.nextKey
+	c.waitUntil("the check has stored nextKey", func() bool { return len(*nextKey.Load()) > 0 })
+	require.Equal(t, encodeJournalKey(5), *nextKey.Load(), "one check reads checkedRowCount rows")
+	c.setElectionsPaused(false)
 	c.waitUntil("a member has diverged", func() bool { c.runCheck(); return len(c.listDiverged()) > 0 })
 	c.propose(5)
 

@@ -177,6 +177,12 @@ func (c *testCluster) findLeader() (leader *testMember) {
 	return leader
 }
 
+func (c *testCluster) setElectionsPaused(isPaused bool) {
+	for _, m := range c.members {
+		m.config.isElectionPaused.Store(isPaused)
+	}
+}
+
 // pauseElections returns once every running member follows leader, and none can end its term.
 func (c *testCluster) pauseElections(leader *testMember) {
 	c.t.Helper()
@@ -184,11 +190,6 @@ func (c *testCluster) pauseElections(leader *testMember) {
 	for _, m := range c.members {
 		if m != leader {
 			otherIDs = append(otherIDs, m.config.NodeID)
-		}
-	}
-	setPaused := func(isPaused bool) {
-		for _, m := range c.members {
-			m.config.isElectionPaused.Store(isPaused)
 		}
 	}
 	isUnsettled := func(m *testMember) bool {
@@ -208,9 +209,9 @@ func (c *testCluster) pauseElections(leader *testMember) {
 		if slices.ContainsFunc(c.members, isUnsettled) {
 			return false
 		}
-		setPaused(true)
+		c.setElectionsPaused(true)
 		isSettled := !slices.ContainsFunc(c.members, isUnsettled)
-		setPaused(isSettled)
+		c.setElectionsPaused(isSettled)
 		return isSettled
 	})
 }

@@ -96,9 +96,7 @@ func TestLeaderThatFindsAGapInItsLogStopsAndCatchesUp(t *testing.T) {
 	c.start(lagging)
 	c.waitUntil("the damaged member stops", func() bool { return len(damaged.exit) > 0 })
 	require.ErrorIs(t, <-damaged.exit, store.ErrCorrupt)
-	for _, m := range c.members {
-		m.config.isElectionPaused.Store(false)
-	}
+	c.setElectionsPaused(false)
 	c.start(damaged)
 	c.checkState(c.members...)
 	require.DirExists(t, filepath.Join(damaged.config.DataDirectory, "raft.corrupt"))

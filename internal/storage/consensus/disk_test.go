@@ -225,12 +225,14 @@ func TestLeaderThatWaitsForDiskSpaceLosesNoEntry(t *testing.T) {
 	c := newTestCluster(t, 3, failOperations(&failingID, isWriteOf(".log"), syscall.ENOSPC))
 	c.propose(5)
 	full := c.findLeader()
+	c.pauseElections(full)
 	failingID.Store(full.config.NodeID)
 	var proposer sync.WaitGroup
 	proposer.Go(func() { c.propose(30) })
 	c.waitUntil("a write waits", func() bool { return full.node.Load().Status().IsDiskFull })
 	_, err := full.node.Load().Propose(t.Context(), []byte("refused"))
 	assert.ErrorIs(t, err, ErrDiskFull) //nolint:testifylint // The proposer has to end first.
+	c.setElectionsPaused(false)
 	failingID.Store(0)
 	proposer.Wait()
 	c.checkState(c.members...)

@@ -129,6 +129,7 @@ func TestMinorityRefusesReadsAndProposals(t *testing.T) {
 	c := newTestCluster(t, 3, nil)
 	c.propose(1)
 	c.checkState(c.members...)
+	c.pauseElections(c.findLeader())
 	leader, followers := c.findLeader().node.Load(), c.listFollowers()
 	_, err := followers[0].node.Load().Propose(t.Context(), nil)
 	require.ErrorIs(t, err, ErrNotLeader)
@@ -136,6 +137,7 @@ func TestMinorityRefusesReadsAndProposals(t *testing.T) {
 	require.ErrorIs(t, err, ErrTooLarge)
 
 	c.kill(followers...)
+	c.setElectionsPaused(false)
 	_, err = leader.Propose(t.Context(), []byte("unknown outcome"))
 	require.Error(t, err)
 	_, err = leader.ReadIndex(t.Context())
@@ -220,6 +222,7 @@ func TestBootstrapIsOneTime(t *testing.T) {
 func TestWaitForOtherLeader(t *testing.T) {
 	c := newTestCluster(t, 3, nil)
 	c.propose(1)
+	c.pauseElections(c.findLeader())
 	leader, follower := c.findLeader(), c.listFollowers()[0]
 	leaderID := leader.node.Load().Status().LeaderID
 	nextID := make(chan uint64, 1)
@@ -229,5 +232,6 @@ func TestWaitForOtherLeader(t *testing.T) {
 		}
 	}()
 	c.kill(leader)
+	c.setElectionsPaused(false)
 	require.NotEqual(t, leaderID, <-nextID)
 }
