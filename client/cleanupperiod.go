@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// cleanupTimeout bounds each call that cleans up after the caller's context was canceled.
+	// cleanupTimeout bounds each clean-up call after a cancellation, and all of them together after a deadline.
+	// It exceeds the time for which the executor locks a mount whose commit awaits an acknowledgement.
 	cleanupTimeout = 5 * time.Second
-	// deadlineGracePeriod bounds all clean-up calls together after the caller's deadline. The executor completes a call whose caller has left.
-	deadlineGracePeriod = time.Second
 	// stallTimeout is how long a probe stays unanswered before the executor counts as stalled.
 	stallTimeout = 2 * time.Second
-	// probeInterval separates probes. It is also the time in which a clean-up call is sent to a stalled executor, or after deadlineGracePeriod.
+	// deadlineStallTimeout replaces stallTimeout after the caller's deadline. The executor completes a clean-up call whose caller has left.
+	deadlineStallTimeout = time.Second
+	// probeInterval separates probes. It is also the time in which a clean-up call is sent to a stalled executor, or after the grace period.
 	probeInterval = 200 * time.Millisecond
 )
 
@@ -28,20 +29,19 @@ type stallDetector struct {
 	gracePeriod *gracePeriod
 }
 
-// A gracePeriod lasts for deadlineGracePeriod from the first call of hasExpired after a deadline.
+// A gracePeriod lasts for cleanupTimeout from the first call of hasExpired after a deadline.
 type gracePeriod struct {
 	// deadline is zero if there is none.
 	deadline time.Time
 	getStart func() time.Time
 }
 
-func newGracePeriod(ctx context.Context) *gracePeriod {
-	deadline, _ := ctx.Deadline()
-	return &gracePeriod{deadline: deadline, getStart: sync.OnceValue(time.Now)}
+func (p *gracePeriod) hasDeadlinePassed() bool {
+	return !p.deadline.IsZero() && time.Until(p.deadline) <= 0
 }
 
 func (p *gracePeriod) hasExpired() bool {
-	return !p.deadline.IsZero() && time.Until(p.deadline) <= 0 && time.Since(p.getStart()) >= deadlineGracePeriod
+	return p.hasDeadlinePassed() && time.Since(p.getStart()) >= cleanupTimeout
 }
 
 type stallDetectorKey struct{}
@@ -49,14 +49,17 @@ type stallDetectorKey struct{}
 // withStallDetector probes the executor from stallTimeout before the deadline of ctx, or from its cancellation, until stop is called.
 // withGracePeriod then does not wait for a stalled executor.
 func (c *Client) withStallDetector(ctx context.Context) (_ context.Context, stop func()) {
-	if ctx.Done() == nil || ctx.Value(stallDetectorKey{}) != nil {
+	// The deadline of ctx can be that of one call, and precede the operation's.
+	deadline, hasDeadline := ctx.Deadline()
+	outer, hasOuter := ctx.Value(stallDetectorKey{}).(*stallDetector)
+	if ctx.Done() == nil || hasOuter && (!hasDeadline || deadline.Equal(outer.gracePeriod.deadline)) {
 		return ctx, func() {}
 	}
-	detector := &stallDetector{gracePeriod: newGracePeriod(ctx)}
+	detector := &stallDetector{gracePeriod: &gracePeriod{deadline: deadline, getStart: sync.OnceValue(time.Now)}}
 	probeContext, stop := context.WithCancel(context.Background())
 	go func() {
 		var isDue <-chan time.Time
-		if deadline, ok := ctx.Deadline(); ok {
+		if hasDeadline {
 			isDue = time.After(max(time.Until(deadline)-stallTimeout, probeInterval))
 		}
 		select {
@@ -74,13 +77,16 @@ func (c *Client) withStallDetector(ctx context.Context) (_ context.Context, stop
 	return context.WithValue(ctx, stallDetectorKey{}, detector), stop
 }
 
-// isStalled is false for a nil detector.
-func (d *stallDetector) isStalled() bool {
+// shouldAbandonCleanup reports whether the executor is stalled or the grace period has expired. It is false for a nil detector.
+func (d *stallDetector) shouldAbandonCleanup() bool {
 	if d == nil {
 		return false
 	}
-	start := d.probeStart.Load()
-	return start != nil && time.Since(*start) > stallTimeout
+	start, timeout := d.probeStart.Load(), stallTimeout
+	if d.gracePeriod.hasDeadlinePassed() {
+		timeout = deadlineStallTimeout
+	}
+	return d.gracePeriod.hasExpired() || start != nil && time.Since(*start) >= timeout
 }
 
 // withGracePeriod returns a context that ends cleanupTimeout after ctx does, or after now if that is later.
@@ -90,12 +96,9 @@ func withGracePeriod(ctx context.Context) (context.Context, context.CancelFunc) 
 	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() {
 		defer cancel()
-		// The deadline of ctx can be that of one call, and precede the operation's.
-		callPeriod := newGracePeriod(ctx)
-		hasExpired := func() bool { return detector != nil && detector.gracePeriod.hasExpired() || callPeriod.hasExpired() }
-		hasExpired() // It starts the periods.
+		detector.shouldAbandonCleanup() // It starts the grace period.
 		for start := time.Now(); time.Since(start) < cleanupTimeout && extended.Err() == nil; {
-			if time.Sleep(probeInterval); detector.isStalled() || hasExpired() {
+			if time.Sleep(probeInterval); detector.shouldAbandonCleanup() {
 				return
 			}
 		}

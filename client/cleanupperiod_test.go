@@ -14,10 +14,11 @@ import (
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
 )
 
-// slowExecutor never answers Mount, and needs 4 s for a clean-up. If it is paused, it answers only Commit.
+// slowExecutor never answers Mount, and needs 4 s and extraDelay for a clean-up. If it is paused, it answers only Commit.
 type slowExecutor struct {
 	pbconnect.ExecutorServiceClient
-	isPaused bool
+	isPaused   bool
+	extraDelay time.Duration
 }
 
 func (e slowExecutor) waitForReply(ctx context.Context, delay time.Duration) error {
@@ -37,11 +38,11 @@ func (e slowExecutor) Mount(ctx context.Context, _ *pb.MountRequest) (*pb.MountI
 }
 
 func (e slowExecutor) CancelMount(ctx context.Context, _ *pb.CancelMountRequest) (*pb.UnmountResponse, error) {
-	return nil, e.waitForReply(ctx, 4*time.Second)
+	return nil, e.waitForReply(ctx, 4*time.Second+e.extraDelay)
 }
 
 func (e slowExecutor) Unmount(ctx context.Context, _ *pb.UnmountRequest) (*pb.UnmountResponse, error) {
-	return nil, e.waitForReply(ctx, 4*time.Second)
+	return nil, e.waitForReply(ctx, 4*time.Second+e.extraDelay)
 }
 
 func (slowExecutor) Commit(context.Context, *pb.CommitRequest) (*pb.CommitResponse, error) {
@@ -49,7 +50,7 @@ func (slowExecutor) Commit(context.Context, *pb.CommitRequest) (*pb.CommitRespon
 }
 
 func (e slowExecutor) AcknowledgeCommit(ctx context.Context, _ *pb.AcknowledgeCommitRequest) (*pb.AcknowledgeCommitResponse, error) {
-	return nil, e.waitForReply(ctx, 4*time.Second)
+	return nil, e.waitForReply(ctx, 4*time.Second+e.extraDelay)
 }
 
 func (e slowExecutor) GetProgress(ctx context.Context, _ *pb.GetProgressRequest) (*pb.Progress, error) {
@@ -109,13 +110,14 @@ func (mountingExecutor) Mount(_ context.Context, request *pb.MountRequest) (*pb.
 }
 
 func (e mountingExecutor) Renew(ctx context.Context, _ *pb.RenewRequest) (*pb.MountInfo, error) {
-	return nil, e.waitForReply(ctx, 4*time.Second)
+	return nil, e.waitForReply(ctx, 4*time.Second+e.extraDelay)
 }
 
 func TestCleanupCallsShareOneGracePeriod(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	directory := t.TempDir()
-	for _, executor := range []slowExecutor{{isPaused: false}, {isPaused: true}} {
+	for executor, period := range map[slowExecutor]time.Duration{{isPaused: false}: 5 * time.Second, {isPaused: true}: time.Second} {
+		executor.extraDelay = time.Minute
 		// lateCallCount is the number of calls that start after the grace period.
 		checkOverrun := func(service pbconnect.ExecutorServiceClient, lateCallCount int, call func(context.Context, *Client)) {
 			synctest.Test(t, func(t *testing.T) {
@@ -123,7 +125,7 @@ func TestCleanupCallsShareOneGracePeriod(t *testing.T) {
 				defer cancel()
 				start := time.Now()
 				call(ctx, &Client{service: service})
-				assert.LessOrEqual(t, time.Since(start)-timeout, time.Second+time.Duration(lateCallCount)*probeInterval, "%#v", service)
+				assert.LessOrEqual(t, time.Since(start)-timeout, period+time.Duration(lateCallCount)*probeInterval, "%#v", service)
 				time.Sleep(time.Minute) // The probes end.
 			})
 		}
@@ -150,4 +152,60 @@ func TestCleanupCallsShareOneGracePeriod(t *testing.T) {
 			assert.ErrorIs(t, callRun(ctx, c), context.DeadlineExceeded)
 		})
 	}
+}
+
+// lockingExecutor loses the reply to the first Commit. Like an executor that awaits its acknowledgement, it then locks the mount for 2 s.
+type lockingExecutor struct {
+	mountingExecutor
+	unlockTime  time.Time
+	isUnmounted bool
+}
+
+func (e *lockingExecutor) Commit(ctx context.Context, _ *pb.CommitRequest) (*pb.CommitResponse, error) {
+	if !e.unlockTime.IsZero() {
+		return &pb.CommitResponse{Generation: 1}, e.waitForReply(ctx, time.Until(e.unlockTime))
+	}
+	err := e.waitForReply(ctx, time.Hour)
+	e.unlockTime = time.Now().Add(2 * time.Second)
+	return nil, err
+}
+
+func (e *lockingExecutor) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	return &pb.GetStatusResponse{}, e.waitForReply(ctx, time.Until(e.unlockTime))
+}
+
+func (e *lockingExecutor) Unmount(ctx context.Context, _ *pb.UnmountRequest) (*pb.UnmountResponse, error) {
+	e.isUnmounted = true
+	return &pb.UnmountResponse{}, e.waitForReply(ctx, time.Second)
+}
+
+func TestRunRemovesAnUnchangedMountWhoseCommitReplyMissedTheDeadline(t *testing.T) {
+	options := RunOptions{ScratchDirectory: t.TempDir()}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		executor := &lockingExecutor{}
+		result, err := (&Client{service: executor}).Run(ctx, "ws", options, func(context.Context, Mount) error { return nil })
+		time.Sleep(time.Minute) // The probes end.
+		require.NoError(t, err)
+		require.Empty(t, result.KeptPath)
+		require.True(t, executor.isUnmounted)
+	})
+}
+
+func TestTimeoutOfOneCallDetectsAPausedExecutor(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		client := &Client{service: slowExecutor{isPaused: true}}
+		ctx, stopDetector := client.withStallDetector(t.Context())
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		start := time.Now()
+		_, err := client.Mount(ctx, "ws", directory, MountOptions{})
+		duration := time.Since(start)
+		stopDetector()
+		time.Sleep(time.Minute) // The probes end.
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		require.LessOrEqual(t, duration, 11*time.Second)
+	})
 }

@@ -301,7 +301,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 ### [A command ends after its `--timeout`](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** The executor is paused or slow during the clean-up of `commit`, `mount` or `run`, or a run's `CMD` ignores SIGTERM (A6).
-- **Cause:** The clean-up starts at the deadline. Its calls share 1 s, and each later one gets 0.2 s to be sent. SIGKILL follows SIGTERM after 5 s.
+- **Cause:** The clean-up starts at the deadline. Its calls share 5 s, or 1 s with a silent executor, and each later one gets 0.2 s to be sent. SIGKILL follows SIGTERM after 5 s.
 - **Why no fix:** Without that time, a timed-out call would leave its mount. Taking it from the timeout would fail runs that end just within theirs.
 - **Test:** `TestCleanupOutlastsTheDeadline` in `test/knownbugs`, as an expected failure.
 

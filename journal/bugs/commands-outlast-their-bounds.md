@@ -15,10 +15,11 @@
   - With silent storage, a commit that had data to upload ended after 26 s. An upload now starts no attempt that would end after 20 s (`TestUploadStartsNoAttemptThatWouldOutlastItsRetryTimeout`).
   - `commit --timeout 500ms` still took 2.3 s, and `run --timeout 100ms` 4.2 s. A stall took 2 s to detect, and an executor that answered probes got 5 s for each call.
     After a deadline, all clean-up calls now share 1 s, and each later one gets 0.2 s to be sent (`TestCleanupCallsShareOneGracePeriod`, `test_timeout_bounds_the_acknowledgement`). That commit now takes 1.5 s.
+    That limit [kept unchanged mounts](late-refusal-keeps-an-unchanged-mount.md), so in Go an executor that answers probes now gets 5 s for all calls.
   - A resumed executor kept the mounts of runs that had left their unmounts in its socket, because Connect does not call the handler for a caller that has gone, and a discarding unmount ended with its caller.
     It now completes `CancelMount`, the acknowledgement of a result, and a run's `Unmount` (`TestResumedExecutorCompletesTheCleanupOfRuns`).
   - A stalled import [kept a stopped executor](stalled-import-kept-a-stopped-executor.md).
 - **Cost:** One more process for a run that has children at its start. A result that a slow reader has not taken by the timeout is cut off.
-  A clean-up that needs over 1 s after the deadline gives exit 76 in place of 75, or a `kept_path` that the executor then removes. An executor of an earlier release can keep that mount. Not measured.
+  A clean-up that exceeds its limit after the deadline gives exit 76 in place of 75, or a `kept_path` that the executor then removes. An executor of an earlier release can keep that mount. Not measured.
 - **Open:** The clean-up still follows the deadline, as do the 5 s between a run's SIGTERM and SIGKILL. Taking that time from the timeout would fail runs that end just within theirs.
   `TestCleanupOutlastsTheDeadline` in `test/knownbugs` shows the first, as an expected failure.
