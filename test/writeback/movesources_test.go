@@ -1,11 +1,13 @@
 package writeback
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -116,6 +118,9 @@ func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
 			{"echo 1 > x; seq 3 > a", "mv a x; echo more >> x", "mv a x; sed -i 2d x"},
 			{"echo secret > a", "mv a x; sed -i.bak s/t/t/ x; echo more >> x", "mv a x; sed -i.bak s/secret/redacted/ x"},
 			{"echo secret > a", "mv a x; echo more >> x", "mv a x; sed -i.bak s/secret/redacted/ x"},
+			{"echo secret > a", "sed -i.bak '$a more' a; mv a x", "sed -i.bak s/secret/redacted/ a; mv a x"},
+			{"echo secret > a", "cp a x; mkdir done; mv a done; echo more >> x", "cp a x; mkdir done; mv a done; sed -i s/secret/redacted/ x"},
+			{"echo secret > a", "sed 's/$/ more/' a > x; mv a done", "sed s/secret/redacted/ a > x; mv a done"},
 		} {
 			w := newWorkspace(t, cluster, c.base)
 			r := w.mount(0, c.own)
@@ -125,12 +130,19 @@ func TestMergeOfAMoveRestoresNoDeletedLine(t *testing.T) {
 	})
 }
 
-func TestSameMoveDoesNotBlockTheUnionOfNewFiles(t *testing.T) {
+func TestCommonMoveOrDeletionBlocksTheUnionOfNewFiles(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w := newWorkspace(t, cluster, "echo task > todo")
-		r := w.mount(0, "mv todo done; echo own > memory.md")
-		w.change("mv todo done; echo upstream > memory.md")
-		r.commit(union)
-		require.Equal(t, files{"done": "task\n", "memory.md": "upstream\nown\n"}, w.readHead())
+		for _, script := range []string{"mv todo done", "rm todo"} {
+			w := newWorkspace(t, cluster, "echo task > todo")
+			r := w.mount(0, script+"; echo own > memory.md")
+			w.change(script + "; echo upstream > memory.md")
+			expectedfailure.Run(t, "common-deletion-blocks-a-union", `^conflict on \["memory.md"\]$`, func() error {
+				if _, err := r.client.Commit(t.Context(), r.Path, union); err != nil {
+					return fmt.Errorf("conflict on %q", listConflictPaths(requireCode(t, err, client.ErrConflict)))
+				}
+				require.Equal(t, "upstream\nown\n", w.readHead()["memory.md"])
+				return nil
+			})
+		}
 	})
 }

@@ -122,8 +122,6 @@ type merger struct {
 	// deletedFiles and isCompleteMove cache the results of getDeletedFiles and isOnlyPossibleSource.
 	deletedFiles   map[side]deletedFiles
 	isCompleteMove map[prefixMove]bool
-	// commonTargets is filled by hasCommonTargetForEachSource.
-	commonTargets map[contentKey][]string
 }
 
 func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readTheirs func(context.Context, manifest.Entry) ([]byte, error)) *merger {

@@ -6,7 +6,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/quillfern/snapws/internal/format/manifest"
 )
@@ -184,24 +183,7 @@ func (m *merger) mayBeEditedMove(path string, sides ownSides, theirContent []byt
 			return true
 		}
 	}
-	return isNew && !m.hasCommonTargetForEachSource(path)
-}
-
-// hasCommonTargetForEachSource reports whether both sides moved each non-empty source, unchanged, to one name that is no backup of path.
-func (m *merger) hasCommonTargetForEachSource(path string) bool {
-	if m.commonTargets == nil {
-		m.commonTargets = m.listMoveTargets(m.capture.Tree)
-		for key, targets := range m.commonTargets {
-			m.commonTargets[key] = slices.DeleteFunc(targets, func(target string) bool { return getContentKey(m.head.Get(target)) != key })
-		}
-	}
-	for key, sources := range m.getMoveSources() {
-		if sources[0].Kind == manifest.File && sources[0].Size > 0 &&
-			!slices.ContainsFunc(m.commonTargets[key], func(target string) bool { return !strings.HasPrefix(target, path) }) {
-			return false
-		}
-	}
-	return true
+	return isNew
 }
 
 // listMoveTargets returns, by content, the paths at which tree gained the content of a move's source.
