@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/executor/cgroup"
 	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
@@ -25,6 +26,11 @@ func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
 			"outside the mount during a rebase": func(r *run) {
 				outsidePath := filepath.Join(t.TempDir(), "part")
 				r.execute("mv part " + outsidePath).rebase(client.RebaseOptions{})
+				r.execute("mv " + outsidePath + " log")
+			},
+			"outside the mount during a checkpoint": func(r *run) {
+				outsidePath := filepath.Join(t.TempDir(), "part")
+				r.execute("mv part " + outsidePath).checkpoint()
 				r.execute("mv " + outsidePath + " log")
 			},
 		} {
@@ -45,6 +51,27 @@ func TestRenamedCheckpointedFileIsCommittedOnce(t *testing.T) {
 				}
 			})
 		}
+		t.Run("outside the mount during a live rebase", func(t *testing.T) {
+			w, outsidePath := newWorkspace(t, cluster, "echo 0 >log"), filepath.Join(t.TempDir(), "part")
+			original := w.mountWith(0, client.MountOptions{Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path})
+			defer original.discard()
+			resumed := w.resume(1, original.execute("cp log part; echo once >>part").checkpoint())
+			w.change("echo 0 >unrelated")
+			original.execute("mv part " + outsidePath).rebase(client.RebaseOptions{Live: true})
+			resumed.execute("mv part log").commit(union)
+			original.execute("mv "+outsidePath+" log").failCommit(union, client.ErrConflict)
+			require.Equal(t, "0\nonce\n", w.readHead()["log"])
+		})
+		t.Run("a rebase conflicts on a new name after a commit of the first name", func(t *testing.T) {
+			for _, script := range []string{"echo later >>part; mv part results", "(cat part; echo later) >results; rm part"} {
+				w := newWorkspace(t, cluster, "echo 0 >log")
+				original := w.mount(0, "echo once >part")
+				resumed := w.resume(1, original.checkpoint()).execute(script)
+				original.commit(plain)
+				_, err := resumed.client.Rebase(t.Context(), resumed.Path, client.RebaseOptions{})
+				require.Equal(t, []string{"results"}, listConflictPaths(requireCode(t, err, client.ErrConflict)))
+			}
+		})
 		t.Run("a deleted file makes no other path conflict", func(t *testing.T) {
 			w := newWorkspace(t, cluster, "echo 0 >log")
 			original := w.mount(0, "echo 1 >part")
@@ -141,5 +168,24 @@ func TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename(t *testing.T) {
 				return fmt.Errorf("both commits were accepted: %q", w.readHead())
 			})
 		}
+	})
+}
+
+func TestDeletedCheckpointedHeaderMakesANewFileConflict(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo 0 >log")
+		original := w.mount(0, "echo id,name >header.csv")
+		resumed := w.resume(1, original.checkpoint()).execute("(cat header.csv; echo 1,b) >b.csv; rm header.csv")
+		original.commit(plain)
+		expectedfailure.Run(t, "deleted-header-makes-a-new-file-conflict", `^conflict on \["b.csv"\]$`, func() error {
+			if _, err := resumed.client.Rebase(t.Context(), resumed.Path, client.RebaseOptions{}); err != nil {
+				return fmt.Errorf("conflict on %q", listConflictPaths(requireCode(t, err, client.ErrConflict)))
+			}
+			return nil
+		})
+		resumed.rebase(client.RebaseOptions{Ours: []string{"b.csv"}})
+		w.change("echo upstream >>log")
+		resumed.execute("echo resumed >>log").commit(union)
+		require.Equal(t, files{"log": "0\nupstream\nresumed\n", "header.csv": "id,name\n", "b.csv": "id,name\n1,b\n"}, w.readHead())
 	})
 }
