@@ -298,6 +298,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A real move leaves the same evidence, and must be saved.
 - **Test:** `TestRebuiltOutputConflictsAsAMove` in `test/writeback`, as expected failures.
 
+### [A move or deletion that both sides made blocks the union of unrelated files](bugs/common-deletion-blocks-a-union.md)
+
+- **Trigger:** Two runs both move or delete a non-empty file, as with `mv todo done`. Both also create `memory.md`, or add an equal new line to it. The second `commit --merge union` exits 3. Nothing is lost.
+- **Cause:** A commit records no renames, so `memory.md` may be an edit of the deleted file, whose union would restore a deleted line (X14).
+- **Why no fix:** An attempt exempted a file that both sides moved unchanged to one name. It took the backup of `sed -i.bak ... draft; mv draft final` for the move, undid a redaction, and was reverted. No name or shared line separates the cases: `sed ... todo >memory.md; mv todo done` can change every line.
+- **Test:** `TestCommonMoveOrDeletionBlocksTheUnionOfNewFiles` in `test/writeback`, as expected failures. `TestMergeOfAMoveRestoresNoDeletedLine` has the cases that must conflict.
+
+### [A deleted checkpointed file makes an independent new file conflict](bugs/deleted-header-makes-a-new-file-conflict.md)
+
+- **Trigger:** A checkpoint has a new `header.csv`, which one mount commits. Another mount of it writes `b.csv`, which begins with that content, and deletes `header.csv`. Its rebase, or a commit that must merge, says that another mount has committed `b.csv`. Nothing is lost.
+- **Cause:** The executor recognizes a renamed checkpointed file by its first chunk, and `checkFormerPaths` finds the commit of its former name (CP5).
+- **Why no fix:** `echo 1,b >>header.csv; mv header.csv b.csv` leaves the same tree, and an inode survives neither a resume nor a copy. An attempt exempted targets that are new paths. A rebase then accepted a renamed file that was already committed, which would save it twice.
+- **Test:** `TestDeletedCheckpointedHeaderMakesANewFileConflict` in `test/writeback`, as an expected failure. `TestRenamedCheckpointedFileIsCommittedOnce` has the cases that must conflict.
+
 ### [A command ends after its `--timeout`](bugs/commands-outlast-their-bounds.md)
 
 - **Trigger:** The executor is paused or slow during the clean-up of `commit`, `mount` or `run`, or a run's `CMD` ignores SIGTERM (A6).

@@ -17,7 +17,7 @@
   The line still doubled if the original had committed `new` first, or if `new` was outside the mount during a live rebase.
 - **Rejected design:** Passing the set to every change, with which a deleted temporary file makes independent appends conflict.
 - **Cost:** About 80 bytes of state for each checkpointed new file, and until the next commit one search for each call, which hashes at most 1 GiB of changed files. Beyond that bound, only an equal first chunk matches.
-  A match can read one saved chunk, and adds one request to a merge. A file that newly begins with a deleted one counts as its rename, as does one whose saved version is unreadable.
+  A match can read one saved chunk, and adds one request to a merge. A file that newly begins with a deleted one [counts as its rename](deleted-header-makes-a-new-file-conflict.md), as does one whose saved version is unreadable.
 - **Limits:** A file is not followed if it was empty or excluded at the checkpoint, or if an earlier release made the checkpoint.
   Of several files with equal content, only the first counts as a former path.
   At a path that the mount has merged since its last rebase, only commits after the mount's last one count.
