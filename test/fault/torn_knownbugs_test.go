@@ -71,3 +71,22 @@ func TestChmodUndoesTheConfirmationOfAnOverwrittenFile(t *testing.T) {
 		return err
 	})
 }
+
+func TestAppendAndCopiedTimesConfirmATornFile(t *testing.T) {
+	f := newDiskFixture(t, testcluster.Copy, "ext4")
+	path := f.mountOnDisk("run")
+	f.runScript(path, "seq 9999 | head -c 8192 >torn; sync -f .")
+	f.cutPower()
+	f.reboot()
+	_, err := f.commit(path)
+	require.ErrorIs(t, err, client.ErrBaseDamaged)
+	f.runScript(path, defineWait+"wait_for_tick; echo 1 >reference; wait_for_tick; touch -a reference; wait_for_tick; echo a >>torn; touch -r reference torn")
+	expectedfailure.Run(t, "copied-times-confirm-a-torn-file", `^the torn file was committed$`, func() error {
+		_, err := f.commit(path)
+		if errors.Is(err, client.ErrBaseDamaged) {
+			return nil
+		}
+		require.NoError(t, err)
+		return errors.New("the torn file was committed")
+	})
+}

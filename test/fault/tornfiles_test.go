@@ -402,10 +402,11 @@ func TestPathAboveTheLengthLimitLeavesTornFilesMarked(t *testing.T) {
 	})
 }
 
+// defineWait defines the shell function wait_for_tick, which returns once the file system's clock has advanced.
+const defineWait = `wait_for_tick() { clock=$(mktemp -p .); start=$(stat -c %z $clock); ` +
+	`until [ "$(stat -c %z $clock)" != "$start" ]; do touch $clock; done; rm $clock; }; `
+
 func TestConfirmationAfterAnAppendOutlastsAMetadataChange(t *testing.T) {
-	// wait_for_tick returns once the file system's clock has advanced.
-	const defineWait = `wait_for_tick() { clock=$(mktemp -p .); start=$(stat -c %z $clock); ` +
-		`until [ "$(stat -c %z $clock)" != "$start" ]; do touch $clock; done; rm $clock; }; `
 	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
 		f := newDiskFixture(t, backend, "ext4")
 		path := f.mountOnDisk("run")

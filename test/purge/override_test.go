@@ -116,7 +116,14 @@ func TestPurgeAfterAnOverrideErasesLostGenerations(t *testing.T) {
 
 func TestExecutorErasesAPurgeBetweenTwoOverridesAtVersion2(t *testing.T) {
 	t.Parallel()
+	require.Empty(t, purgeBetweenTwoOverrides(t, testcluster.GetBinary(t)))
+}
+
+// purgeBetweenTwoOverrides purges while an executor that ran executorBinary is down, and restarts it with the current build.
+// It returns that executor's files that have the purged content once remaining is empty.
+func purgeBetweenTwoOverrides(t *testing.T, executorBinary string) []string {
 	cluster := testcluster.Init(t, testcluster.Config{StorageCount: 5})
+	cluster.Executors[1].Argv[0] = executorBinary
 	allNodes := cluster.Storage
 	survivor, oldNode := allNodes[0], allNodes[1]
 	oldNode.Argv[0] = testcluster.BuildCommit(t, "9f07e9e") // It keeps the cluster at format version 2.
@@ -147,9 +154,11 @@ func TestExecutorErasesAPurgeBetweenTwoOverridesAtVersion2(t *testing.T) {
 	f.waitForRemaining([]string{"executor executor-1"}, "delete", "ws", "--purge")
 	requireFound(t, findMarkers(t, []*node{second}, marker)[marker], "segment")
 
+	second.Argv[0] = f.Binary
 	second.Restart()
 	f.waitForRemaining(nil, "delete", "ws", "--purge")
-	require.Empty(t, findMarkers(t, []*node{survivor, first, second}, marker))
+	require.Empty(t, findMarkers(t, []*node{survivor, first}, marker))
+	return findMarkers(t, []*node{second}, marker)[marker]
 }
 
 func TestPurgeErasesALostWorkspaceOfTheSameName(t *testing.T) {

@@ -85,3 +85,25 @@ def test_interrupt_names_or_removes_the_mount(
             expected_generation = generation if generation != previous_generation else None
             assert vars(interrupt).get("committed_generation") == expected_generation
     assert len(visited) > 50
+
+
+class UnnamedMountError(Exception):
+    """A mount remains, and the exception has no kept_path."""
+
+
+@pytest.mark.xfail(strict=True, raises=UnnamedMountError, reason="journal/bugs/interrupt-at-enter-leaves-a-mount.md")
+def test_interrupt_at_enter_leaves_an_unnamed_mount(client: snapws.Client, workspace: str, tmp_path: Path) -> None:
+    def trace_entry(frame: FrameType, _event: str, _argument: object) -> None:
+        if frame.f_code is snapws.Mount.__enter__.__code__:
+            raise KeyboardInterrupt
+
+    previous_trace = sys.gettrace()
+    sys.settrace(trace_entry)
+    try:
+        with pytest.raises(KeyboardInterrupt) as interrupt, client.mount(workspace, tmp_path / "mount"):
+            pass
+    finally:
+        sys.settrace(previous_trace)
+    kept_paths = [mount.path for mount in client.list_mounts()]
+    if kept_paths not in ([], [vars(interrupt.value).get("kept_path")]):
+        raise UnnamedMountError(kept_paths)

@@ -1,0 +1,57 @@
+package purge
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/test/expectedfailure"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestPurgeMissesALostWorkspaceThatAnEarlierReleaseCached(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Init(t, testcluster.Config{})
+	upgraded := cluster.Executors[1]
+	upgraded.Argv[0] = testcluster.BuildCommit(t, "9f07e9e")
+	f := startInitializedFixture(t, cluster)
+	marker, content := f.newSecret()
+	files := map[string]string{"secret": content}
+	f.Create("retained", "")
+	for _, executor := range f.Executors { // Each executor's session precedes the lost entries.
+		f.commitFiles(executor, "retained", "", map[string]string{executor.Name: "1"})
+	}
+	f.stopSurvivor()
+	f.Create("lost", "")
+	f.commitFiles(f.Executors[0], "lost", "", files)
+	for _, executor := range f.Executors {
+		f.requireFiles(executor, "lost", files)
+	}
+	upgraded.Stop()
+	f.DeclareLost()
+	upgraded.Argv[0] = f.Binary
+	upgraded.Restart()
+
+	f.Create("lost", "")
+	f.runPurge("delete", "lost", "--purge")
+	f.waitForRemaining(nil, "delete", "lost", "--purge")
+	require.Empty(t, findMarkers(t, f.Executors[:1], marker))
+	expectedfailure.Run(t, "purge-after-a-loss-misses-an-earlier-cache", `^the upgraded executor has the content$`, func() error {
+		if len(findMarkers(t, []*node{upgraded}, marker)) > 0 {
+			return errors.New("the upgraded executor has the content")
+		}
+		return nil
+	})
+}
+
+func TestUpgradedExecutorSkipsAPurgeBetweenTwoOverrides(t *testing.T) {
+	t.Parallel()
+	paths := purgeBetweenTwoOverrides(t, testcluster.BuildCommit(t, "9f07e9e"))
+	expectedfailure.Run(t, "purge-after-a-loss-misses-an-earlier-cache", `^the upgraded executor has the content$`, func() error {
+		if len(paths) > 0 {
+			return errors.New("the upgraded executor has the content")
+		}
+		return nil
+	})
+}
