@@ -49,6 +49,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A caller that has read the new generation N sends the same request, and nothing records which numbers were lost.
 - **Test:** `TestWatchAndPutAcceptALostGenerationNumber` in `test/backup`, as an expected failure.
 
+### [During an outage, `unmount` deletes the only copy of a lost commit](bugs/unmount-deletes-a-lost-commit-in-an-outage.md)
+
+- **Trigger:** `declare-lost` or a restore loses an overlay mount's commit, and its executor has had no response from the recovered cluster since it started. The commit counts as saved, so `unmount` needs no `--discard`.
+- **Cause:** The executor checks for lost commits only after a response has reported a loss, and keeps that fact only in memory (V3).
+- **Why no fix:** An executor without a response cannot tell a loss from an ordinary outage. Asking storage each time would refuse every `unmount` of a mount that has committed during any outage. That was not tried.
+- **Test:** `TestUnmountDeletesALostCommitBeforeStorageResponds` in `test/backup`, as an expected failure.
+
+### [After an upgrade, `rebase` deletes the only copy of a lost commit's file](bugs/rebase-deletes-a-lost-path-after-an-upgrade.md)
+
+- **Trigger:** Under an earlier release's executor, a mount commits a file, and `rebase --live` then updates it. The executor is upgraded, and `declare-lost` or a restore loses that commit. `rebase` exits 0 with the head's version of the file, or without the file.
+- **Cause:** That release's live rebase reset the path's generation, and recorded no `commit_generation`. The path looks like one that only other mounts changed (V3).
+- **Why no fix:** The mount's state no longer shows that it committed the path. A conflict on each such path would also cover those that only other mounts changed. That was not tried.
+- **Test:** `TestRebaseDeletesALostPathThatAnEarlierReleaseUpdated` in `test/backup`, as an expected failure.
+
 ### [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
@@ -108,6 +122,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** Only recovery's scan marks torn files. Without a mark, any newer ctime counts as a confirmation (M32).
 - **Why no fix:** The scan now skips an entry that it cannot capture, and marks the other files. Marking the rest needs a scan without paths or a manifest, which was not tried.
 - **Test:** `TestRenameConfirmsATornFileThatRecoveryCannotScan` in `test/fault`, as an expected failure.
+
+### [An append and `touch -r` confirm a torn file](bugs/copied-times-confirm-a-torn-file.md)
+
+- **Trigger:** After a power loss, `commit` refuses a file as `base_damaged`. The run appends to it, and copies the times of a file that was written after the power loss and read later. The next `commit` saves it.
+- **Cause:** A file that has grown is confirmed if its mtime is after the power loss, and its atime after that (M32).
+- **Why no fix:** An append, `touch -a` and `chmod` leave the same metadata, and must confirm the file.
+- **Test:** `TestAppendAndCopiedTimesConfirmATornFile` in `test/fault`, as an expected failure.
 
 ### [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
@@ -172,6 +193,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The executor that renames a workspace now records the new name. The others would need the lost ID from it, through a record in storage and so a new format version, which was not tried.
 - **Test:** `TestPurgeOfALostWorkspaceThatWasRenamed` in `test/purge`, as an expected failure.
 
+### [After `declare-lost`, a purge misses content that an earlier release cached](bugs/purge-after-a-loss-misses-an-earlier-cache.md)
+
+- **Trigger:** An earlier release's executor caches a workspace whose creation is lost. Or it erases for a purge that is lost, and is down during a purge at format version 2 and a second `declare-lost`. After its upgrade, `remaining` is empty, and its cache has the content.
+- **Cause:** Earlier releases recorded neither the names of cached workspaces nor the purges that they had received (Q4, Q5).
+- **Why no fix:** Without those records, the executor would have to erase every unknown workspace, or repeat every purge. Either can erase the last copy of a file.
+- **Test:** `TestPurgeMissesALostWorkspaceThatAnEarlierReleaseCached` and `TestUpgradedExecutorSkipsAPurgeBetweenTwoOverrides` in `test/purge`, as expected failures.
+
 ### [`backup verify` passes a backup with an unreadable file](bugs/earlier-restore-hides-a-salvaged-loss.md)
 
 - **Trigger:** Release 9f07e9e restored the cluster from a salvaged backup. Its later backups have no `lost_packs`, also after an upgrade.
@@ -185,6 +213,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** A read of the log does not use up the key (C21).
 - **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
+
+### [A request ID is accepted after its conflict](bugs/conflict-without-its-generation-leaves-a-key-unused.md)
+
+- **Trigger:** A commit with preconditions exits 76 before storage judges it. The mount is rebased, and its former generation is collected or purged. The repeat exits 3, and another mount's commit with that ID exits 0.
+- **Cause:** Storage records a conflict only against a pinned generation, so the executor refuses the commit by itself (C19).
+- **Why no fix:** Storage has no command that records a conflict without judging it. No fix was tried.
+- **Test:** `TestConflictOfPreconditionsWithoutTheirGenerationLeavesItsKeyUnused` in `test/writeback`, as an expected failure.
 
 ### [An executor follows a run's symbolic link](bugs/link-in-another-executors-mount.md)
 
@@ -319,6 +354,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Without that time, a timed-out call would leave its mount. Taking it from the timeout would fail runs that end just within theirs.
 - **Test:** `TestCleanupOutlastsTheDeadline` in `test/knownbugs`, as an expected failure.
 
+### [A `KeyboardInterrupt` at the start or end of a `with` block leaves an unnamed mount](bugs/interrupt-at-enter-leaves-a-mount.md)
+
+- **Trigger:** SIGINT arrives in the few instructions that return from Python's `mount`, or call `__enter__` or `__exit__`. A second one during the clean-up can act the same. The exception has no `kept_path`.
+- **Cause:** No exception handler of the client covers those instructions (CP13).
+- **Why no fix:** Deferring SIGINT was tried and reverted: it hid a run's commit, and removed native signal handlers.
+- **Test:** `test_interrupt_at_enter_leaves_an_unnamed_mount` in `clients/python/tests`, as an expected failure.
+
+### [A stalled import keeps a stopped executor's process](bugs/stalled-fuse-layer-keeps-a-stopped-executor.md)
+
+- **Trigger:** An import waits for a FUSE file system that is a layer of an overlay, or was mounted during the import. After SIGTERM, the executor's process stays until that server answers or ends.
+- **Cause:** No signal ends a thread whose request a FUSE server has read. A child process reads in place of the executor only if the source's path has a FUSE mount point at the start (A20).
+- **Why no fix:** Every import would need the child process, and a second copy of its tree. That was not tried.
+- **Test:** `TestStalledFUSELayerKeepsAStoppedExecutor` in `test/knownbugs`, as an expected failure.
+
 ### [`unmount` and `rebase` are `busy` because of an unrelated run](bugs/host-mount-is-busy-under-run-at.md)
 
 - **Trigger:** `mount WS /workspace`, start `run OTHER --at /workspace -- sleep 60`, and `unmount /workspace`: exit 75 (M23).
@@ -365,10 +414,10 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
-- A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, and until its executor has had a response from the recovered cluster.
-- A rebase [can delete the only copy of a lost commit's path](bugs/lost-commit-check-chose-wrong-paths.md) that an earlier release updated in a live rebase. A path that such a release merged conflicts beside any lost commit.
-- The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if their generation was collected, or the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
-- An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length, or [an append and a `touch -r`](bugs/confirmation-after-a-write-is-lost.md) whose reference was written after the power loss and read later.
+- A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
+- A path that an earlier release merged [conflicts beside any lost commit](bugs/lost-commit-check-chose-wrong-paths.md).
+- The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
+- An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again without a truncation, or that has no sentinel extent and does not shrink, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
@@ -376,19 +425,20 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - An executor that is paused or cut off while every storage node is replaced [needs a new `members.json`](bugs/executors-miss-a-quick-replacement.md) (E13).
 - A `--lazy` mount that starts [while the device server is paused](bugs/paused-device-server-stalls-mounts.md) can delay a download of its workspace.
 - After an executor's disk is lost, a mount point [denies access](bugs/mount-point-stays-closed.md) until the next mount there.
-- An executor still [skips a purge of version 2 between two losses](bugs/purge-between-two-overrides-is-skipped.md) if it ran an earlier release when it went down, or such a storage node answers it first.
-- The purge of [a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md) is `not_found` until its name is created again. It misses content that an earlier release cached, or whose name the executor could not record or has pruned.
+- An executor still [skips a purge of version 2 between two losses](bugs/purge-between-two-overrides-is-skipped.md) if a storage node of an earlier release answers it first.
+- The purge of [a workspace whose creation was lost](bugs/lost-workspace-cannot-be-purged.md) is `not_found` until its name is created again. It misses content whose name the executor could not record or has pruned.
 - An expired copy that only a checkpoint or a fork under removal keeps when its source is purged [gets no later erasure](bugs/hidden-copy-was-not-erased.md). Neither can be forked.
+  In one trial, storage kept the content for such a checkpoint (Q6) while `remaining` was empty. No node had it 10 s after the checkpoint was deleted.
 - A commit that deletes thousands of large files beside dozens of near-equal excluded ones [can take minutes](bugs/similarity-search-outlasted-a-commit.md).
 - The causes of [a slow `gc` on full disks](bugs/collection-fills-full-disks.md) are removed, but the symptom did not repeat before or after that.
-- A stalled import [keeps a stopped executor](bugs/stalled-import-kept-a-stopped-executor.md) if its FUSE source is mounted during the import, as by an automount, or is a layer of an overlay.
-- A `KeyboardInterrupt` in the instructions that return from Python's `mount` or call `__enter__` or `__exit__`, or a second one during the clean-up, [leaves a mount](bugs/keyboard-interrupt-leaves-a-mount.md) that it does not name.
 - A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
 - The failed unmount of a Python `with` block [has no `committed_generation`](bugs/block-exit-hid-a-commit.md) for a commit through `client.commit(path)` or another process.
 - A compaction whose sender or holder runs an earlier release [can store purged content](bugs/compaction-stores-purged-content.md) until that holder's next sweep.
 - If a second `declare-lost` loses a purge, later backups [lack a lost pack's purged chunks](bugs/new-backup-kept-purged-content.md), and do not list that pack as lost.
 - While only storage nodes of an earlier release answer, a write of lost content [is acknowledged without its repair](bugs/earlier-leader-hides-a-loss.md).
 - In a merge, deleting a file and writing a new one at the other side's target [counts as the same move](bugs/merge-dropped-one-of-two-moved-files.md), with a rewrite.
+
+A `put` of a SQLite database [keeps its saved `-wal` file](../docs/without-a-mount.md#put), and the next query returned the old rows. `cp` and a commit in a mount gave the same files and rows, as W3 requires.
 
 ## Leads
 

@@ -1,0 +1,8 @@
+# A `KeyboardInterrupt` at the start or end of a `with` block leaves an unnamed mount
+
+- **Status:** open.
+- **Found by:** a developer (a model), as a limit of [an earlier fix](keyboard-interrupt-leaves-a-mount.md).
+- **Trigger:** SIGINT arrives in the few instructions that return from Python's `mount`, or call `__enter__` or `__exit__`. A second one during the clean-up can act the same. The exception has no `kept_path`.
+- **Cause:** No exception handler of the client covers those instructions (CP13).
+- **Why no fix:** Deferring SIGINT was tried and reverted: it hid a run's commit, and removed native signal handlers.
+- **Test:** `test_interrupt_at_enter_leaves_an_unnamed_mount` in `clients/python/tests`, as an expected failure.
