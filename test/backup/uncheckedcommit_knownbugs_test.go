@@ -21,6 +21,7 @@ func TestRebaseDeletesALostPathThatAnEarlierReleaseUpdated(t *testing.T) {
 	executorNode := cluster.Executors[0]
 	executorNode.Argv[0] = testcluster.BuildCommit(t, "9f07e9e")
 	cluster.StartAll()
+	testcluster.WaitUntil(t, "format version 2 is active", func() bool { _, err := executorNode.Client.ListUsage(t.Context(), ""); return err == nil })
 	cluster.Create("ws", "")
 	f := &lostCommitFixture{cluster, t, executorNode.Client}
 	directory := f.Mount(executorNode, "ws", client.MountOptions{Cgroup: cgroup.Path}).Path

@@ -16,6 +16,7 @@ func TestPurgeMissesALostWorkspaceThatAnEarlierReleaseCached(t *testing.T) {
 	upgraded := cluster.Executors[1]
 	upgraded.Argv[0] = testcluster.BuildCommit(t, "9f07e9e")
 	f := startInitializedFixture(t, cluster)
+	testcluster.WaitUntil(t, "format version 2 is active", func() bool { _, err := f.api.ListUsage(t.Context(), ""); return err == nil })
 	marker, content := f.newSecret()
 	files := map[string]string{"secret": content}
 	f.Create("retained", "")
