@@ -94,7 +94,7 @@ It is refused (exit 3) if another commit changed PATH, or its atomic group, afte
 			if options.BaseGeneration == 0 {
 				return newUsageError("--base-generation is required")
 			}
-			return a.printCommitted(executor.Put(ctx, arguments[0], arguments[1], os.Stdin, options))
+			return a.printCommitted(executor.Put(ctx, arguments[0], arguments[1], newInterruptibleInput(ctx, os.Stdin), options))
 		})
 	flags := command.Flags()
 	flags.Func("base-generation", "the generation `N` that the change was made to (required)", func(text string) (err error) {

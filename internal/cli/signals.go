@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"io"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -32,13 +35,52 @@ func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 // newSignalContext returns a context that the first termination signal cancels. A second one ends the process, unless another channel takes it.
 func newSignalContext() context.Context {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	signals := notifyTermination()
+	signals, idle := notifyTermination(), make(chan struct{})
 	go func() {
-		cancel(runner.Interrupt{Signal: (<-signals).(syscall.Signal)})
-		signal.Stop(signals)
+		defer close(idle)
+		for ctx.Err() == nil {
+			select {
+			case received := <-signals:
+				cancel(runner.Interrupt{Signal: received.(syscall.Signal)})
+				signal.Stop(signals)
+			case idle <- struct{}{}:
+			}
+		}
 	}()
-	return ctx
+	return context.WithValue(ctx, flushSignalsKey{}, func() {
+		waitForSignalDelivery()
+		signal.Stop(notifyTermination()) // It returns once the signals that the runtime's handler has seen are in their channels.
+		for len(signals) > 0 && ctx.Err() == nil {
+			<-idle
+		}
+		<-idle // This blocks while the goroutine is between receiving a signal and canceling ctx.
+	})
 }
+
+type flushSignalsKey struct{}
+
+// flushSignals returns once any termination signal that was sent before this call has canceled ctx, which derives from newSignalContext.
+func flushSignals(ctx context.Context) { ctx.Value(flushSignalsKey{}).(func())() }
+
+// newInterruptibleInput returns a reader of file that gives the error of ctx instead of io.EOF after a termination signal.
+// A signal to the process group also ends the writer of a pipe, and that EOF can precede the cancellation of ctx.
+func newInterruptibleInput(ctx context.Context, file *os.File) io.Reader {
+	if _, err := file.Seek(0, io.SeekCurrent); err == nil {
+		return file // No signal causes its EOF, and the client restores its offset after an error.
+	}
+	return readerFunc(func(buffer []byte) (int, error) {
+		count, err := file.Read(buffer)
+		if errors.Is(err, io.EOF) {
+			flushSignals(ctx)
+			err = cmp.Or(ctx.Err(), err)
+		}
+		return count, err
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
 
 // findInterrupt stops signals, which is from notifyTermination, and returns the signal that was sent before this call, or nil.
 // A signal to the process group can end a command before this process has handled its own copy, so a context does not tell.

@@ -40,7 +40,7 @@ func (a *app) newCreateCommand() *cobra.Command {
 					return err
 				}
 				defer archive.Close()
-				options.FromTar = archive
+				options.FromTar = newInterruptibleInput(ctx, archive)
 			}
 			return a.printCreated(executor.Create(ctx, arguments[0], options))
 		})
