@@ -88,7 +88,8 @@ func TestFiles(t *testing.T) {
 		"ListEqualsMount": testListEqualsMount, "ReadRanges": testReadRanges, "Put": testPut, "PutFollowsPathRules": testPutFollowsPathRules,
 		"PutRefusesBadInput": testPutRefusesBadInput, "CommandLine": testFileCommands,
 		"UnchangedPutChecksItsGroup": testUnchangedPutChecksItsGroup, "PatchOfReservedNames": testPatchOfReservedNames,
-		"PatchOfOddChanges": testPatchOfOddChanges, "PatchOfRandomEdits": testPatchOfRandomEdits, "PatchOfOtherFiles": testPatchOfOtherFiles,
+		"UnchangedPutRecordsItsConflict": testUnchangedPutRecordsItsConflict,
+		"PatchOfOddChanges":              testPatchOfOddChanges, "PatchOfRandomEdits": testPatchOfRandomEdits, "PatchOfOtherFiles": testPatchOfOtherFiles,
 		"TarFormats": testTarFormats, "TarMembers": testTarMembers, "TarRefusals": testTarRefusals,
 	})
 }
@@ -215,6 +216,29 @@ func testUnchangedPutChecksItsGroup(t *testing.T, f *fixture) {
 	require.NoError(t, err)
 	assert.True(t, repeated.Replayed)
 	assert.Equal(t, headGeneration+1, f.requirePut("plain", "1", 1).Generation, "an unchanged put must add no generation")
+}
+
+func testUnchangedPutRecordsItsConflict(t *testing.T, f *fixture) {
+	f.create("mkdir index deleted; touch plain other index/{a,b} deleted/a")
+	_, err := f.writer.SetRules(t.Context(), f.workspace, client.PathRules{Atomic: []string{"index/"}})
+	require.NoError(t, err)
+	f.commit("echo 1 | tee plain other index/b; rm -r deleted")
+
+	for _, path := range []string{"plain", "index/a", "deleted/a"} {
+		var firstErr, repeatErr *client.Error
+		_, err := f.put(path, "", client.PutOptions{BaseGeneration: 1, RequestID: path})
+		require.ErrorIs(t, err, client.ErrConflict, path)
+		require.ErrorAs(t, err, &firstErr)
+		for _, content := range []string{"", "new"} {
+			_, err = f.put(path, content, client.PutOptions{BaseGeneration: 2, RequestID: path})
+			require.ErrorIs(t, err, client.ErrConflict, path)
+			require.ErrorAs(t, err, &repeatErr)
+			assert.Equal(t, firstErr.Conflicts, repeatErr.Conflicts, path)
+		}
+		_, err = f.put("other", "", client.PutOptions{BaseGeneration: 1, RequestID: path})
+		assert.ErrorIs(t, err, client.ErrInvalidArgument, path)
+	}
+	assert.EqualValues(t, 3, f.requirePut("plain", "new", 2).Generation, "a conflict must add no generation")
 }
 
 func testPutRefusesBadInput(t *testing.T, f *fixture) {

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -147,6 +148,15 @@ func (l *CommitState) checkUnchanged(ctx context.Context, request *pb.PutRequest
 		return err
 	}
 	if key := request.GetRequestKey(); key != "" {
+		var preconditions []*pb.Precondition
+		for _, conflict := range conflicts {
+			preconditions = append(preconditions, &pb.Precondition{Path: conflict.GetPath()})
+		}
+		c := &commit{CommitState: l, request: &pb.CommitRequest{RequestKey: key}, capture: capture}
+		if result, err := c.recordConflict(ctx, l.mountID, preconditions); result != nil || err != nil {
+			return cmp.Or(err, apierror.FromProto(result.GetError())) // Commit replays an earlier success of key.
+		}
+		// Format version 1 records no such conflict, but key may have an earlier result.
 		if first, err := l.lookUpRequest(ctx, newCommitLookup(l.workspaceID.Bytes(), key, l.requestDescription)); first != nil || err != nil {
 			return err
 		}
