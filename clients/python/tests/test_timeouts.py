@@ -1,8 +1,12 @@
 """The client's timeout and the calls that follow a reply."""
 
 import asyncio
+import io
 import math
+import os
+import subprocess
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -29,3 +33,48 @@ def test_timeout_bounds_the_acknowledgement(socket, client, workspace, monkeypat
         result = (snapws.AsyncClient if is_async else snapws.Client)(socket, timeout=0.1).commit(mount.path)
         assert (asyncio.run(result) if is_async else result).generation == 2
         assert time.monotonic() - start < _protocol._CLEANUP_SECONDS
+
+
+def put_file(socket, workspace, content, *, is_async, timeout):
+    client = (snapws.AsyncClient if is_async else snapws.Client)(socket, timeout=timeout)
+    result = client.put(workspace, "uploaded", content, base_generation=1)
+    return asyncio.run(result) if is_async else result
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_timeout_bounds_an_upload_to_a_writable_socket(socket, client, workspace, monkeypatch, is_async):
+    class SingleByteReader(io.BytesIO):
+        def read(self, _size=-1):
+            return super().read(1)
+
+    content = SingleByteReader(bytes(10))
+    with monkeypatch.context() as patch:
+        # Each read advances the client's clock by 1,000 s.
+        patch.setattr(_protocol, "time", SimpleNamespace(monotonic=lambda: content.tell() * 1000.0))
+        with pytest.raises(snapws.UnavailableError, match="the timeout expired"):
+            put_file(socket, workspace, content, is_async=is_async, timeout=3000)
+    assert client.list_files(workspace).generation == 1
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("buffering", [0, -1])
+def test_timeout_bounds_the_read_of_a_stalled_pipe(socket, client, workspace, is_async, buffering):
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb", buffering) as reader, open(write_descriptor, "wb", 0) as writer:
+        writer.write(b"prefix")
+        with pytest.raises(snapws.UnavailableError):
+            put_file(socket, workspace, reader, is_async=is_async, timeout=0.2)
+    assert client.list_files(workspace).generation == 1
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+@pytest.mark.parametrize("buffering", [0, -1])
+def test_put_reads_a_partly_consumed_pipe_to_eof(socket, client, workspace, is_async, buffering):
+    argv = ["seq", "100000"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, bufsize=buffering) as producer:
+        assert producer.stdout
+        prefix = producer.stdout.read(1)
+        put_file(socket, workspace, producer.stdout, is_async=is_async, timeout=None)
+    output = io.BytesIO()
+    client.read_file(workspace, "uploaded", output)
+    assert prefix + output.getvalue() == subprocess.check_output(argv)

@@ -11,6 +11,7 @@ import math
 import os
 import select
 import socket
+import stat
 import struct
 import time
 from collections import defaultdict
@@ -104,7 +105,7 @@ class Wait:
     """Suspend the operation for at most seconds, until connection is ready. The result is whether it is."""
 
     seconds: float
-    connection: socket.socket | None = None
+    connection: socket.socket | io.FileIO | None = None
     is_writing: bool = False
 
     def block(self) -> bool:
@@ -357,9 +358,24 @@ class _Exchange:
     def _encode_events(self, *events: h11.Event) -> bytes:
         return b"".join(self._http.send(event) or b"" for event in events)
 
+    def _check_deadline(self) -> None:
+        if time.monotonic() >= self._deadline:
+            raise self._describe_lost_reply("the timeout expired")
+
+    def _read_upload(self, upload: BinaryIO) -> Generator[Wait, bool, bytes]:
+        """Return the next bytes of upload, or b"" at EOF. The deadline interrupts only the read of a pipe."""
+        # The types must be exact, because a subclass or a wrapper may not read from its descriptor.
+        source, read = (upload.raw, upload.read1) if type(upload) is io.BufferedReader else (upload, upload.read)
+        if type(source) is io.FileIO and source.readable() and stat.S_ISFIFO(os.fstat(source.fileno()).st_mode):
+            while not (yield Wait(self._deadline - time.monotonic(), source)):
+                self._check_deadline()
+        data = read(_UPLOAD_BYTES)
+        self._check_deadline()
+        return data
+
     def _send_request(self, request: bytes) -> Generator[Wait, bool, None]:
         if (upload := self._call.upload) is not None:
-            while (data := upload.read(_UPLOAD_BYTES)) != b"":
+            while (data := (yield from self._read_upload(upload))) != b"":
                 yield from self._send(request)
                 message = self._encode_message({"data": base64.b64encode(data).decode()})
                 request = self._encode_events(h11.Data(message))
@@ -423,8 +439,7 @@ class _Exchange:
         if is_probing:
             interval = self._settings.timeout
         while not (yield Wait(min(interval, self._deadline - time.monotonic()), self._connection, is_writing)):
-            if time.monotonic() >= self._deadline:
-                raise self._describe_lost_reply("the timeout expired")
+            self._check_deadline()
             if is_probing:
                 probe_deadline = time.monotonic() + self._settings.timeout
                 with contextlib.suppress(errors.NotFoundError):
