@@ -63,6 +63,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The mount's state no longer shows that it committed the path. A conflict on each such path would also cover those that only other mounts changed. That was not tried.
 - **Test:** `TestRebaseDeletesALostPathThatAnEarlierReleaseUpdated` in `test/backup`, as an expected failure.
 
+### [After an upgrade, a lost commit from before a rebase counts as saved](bugs/rebased-lost-commit-is-reported-saved.md)
+
+- **Trigger:** Under an earlier release's executor, a mount commits and rebases without `--live`. The executor is upgraded, and `declare-lost` or a restore loses that commit. `unmount` or `rebase` deletes its only copy.
+- **Cause:** That release's rebase kept no record of the mount's commits (V3).
+- **Why no fix:** The mount cannot be told from one that never committed. No fix was tried.
+- **Test:** `TestUnmountDeletesALostCommitThatAnEarlierReleaseRebased` in `test/backup`, as an expected failure.
+
+### [A lost fork whose name was used again is reported as saved](bugs/lost-fork-with-a-reused-name-is-reported-saved.md)
+
+- **Trigger:** `commit --to-fork` without a request ID exits 76 and is applied. `declare-lost` or a restore loses the fork, and another workspace gets its name. The repeat exits 0.
+- **Cause:** The stored outcome identifies the fork only by its name (V3).
+- **Why no fix:** It needs the fork's ID in the stored outcome. That was not tried.
+- **Test:** `TestRepeatReportsALostForkWhoseNameWasReused` in `test/backup`, as an expected failure.
+
 ### [Some bugs of release 1e12859 last until the upgrade is complete](bugs/release-bugs-during-an-upgrade.md)
 
 - **Trigger:** Keep one storage node at 1e12859. While such a node leads, two mounts create `queue/` and commit, and the first deletes it: exit 0 (P3). A commit of over 1,024 paths can likewise orphan a concurrent commit's file.
@@ -415,6 +429,8 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
+- After the loss of [a commit from before a rebase](bugs/rebased-lost-commit-is-reported-saved.md), every path that differs in the head conflicts.
+- `mounts` and `unmount --discard` [describe a lost commit's unreported result](bugs/repeat-reported-a-lost-commit.md) until the next commit or rebase.
 - A path that an earlier release merged [conflicts beside any lost commit](bugs/lost-commit-check-chose-wrong-paths.md).
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.

@@ -66,7 +66,7 @@ func (s *service) checkpointMount(ctx context.Context, m *mount, ttl time.Durati
 		if hasWork, err := m.commitState.HasUnsavedWork(ctx, capture); err != nil {
 			return nil, capture.Tree, err
 		} else if !hasWork {
-			return nil, capture.Tree, m.commitState.CheckNoLostCommit(ctx)
+			return nil, capture.Tree, m.checkCommitHistory(ctx)
 		}
 	}
 	hasReadFailed, err := s.findReadFailure(ctx, m.record)

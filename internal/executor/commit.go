@@ -74,6 +74,9 @@ func (s *service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	if m.isRemoved {
 		return nil, recoveryErr
 	}
+	if err := m.commitState.ReopenLostOutcome(ctx); err != nil {
+		return nil, apierror.New(apierror.OutcomeUnknown, "storage may have lost the last commit of %q (%w); repeat the same commit", m.directory, err)
+	}
 	if recoveryErr == nil && m.checkReported() != nil {
 		recoveryErr = m.checkInPlace() // A repeat gets its result although nothing can be captured.
 	}
@@ -269,6 +272,12 @@ func (s *service) swapInstance(ctx context.Context, request *pb.RebaseRequest, m
 	exempt := capture.CountExemptFiles(m.view.Tree(), m.record.GetExemptFiles())
 	next.record.MovedBytes, next.record.ExemptFiles = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes, exempt)
 	if err := s.store.Add(next.id, next.record); err != nil {
+		return nil, err
+	}
+	if err := m.commitState.ReopenLostOutcome(ctx); err != nil {
+		return nil, err
+	}
+	if err := next.commitState.KeepLastCommit(ctx, m.commitState); err != nil {
 		return nil, err
 	}
 	if err := next.commitState.KeepRequests(m.commitState, plan); err != nil {

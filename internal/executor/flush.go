@@ -32,11 +32,17 @@ func addFlush(captureMount writeback.CaptureFunc, ignoresFullDisk bool) writebac
 	}
 }
 
-// confirmUnchanged must precede the answer that an instance has no changes. A copy is outside the data directory, so its commit state can be older than it.
+// confirmUnchanged must precede the answer that an instance has no changes.
 func (i *instance) confirmUnchanged(ctx context.Context) error {
 	if err := checkCallerHasNoOtherFiles(ctx, string(i.record.GetDirectory())); err != nil {
 		return err
 	}
+	return i.checkCommitHistory(ctx)
+}
+
+// checkCommitHistory fails if storage has lost a commit of the instance, or the executor has forgotten one.
+// A copy is outside the data directory, so its commit state can be older than it.
+func (i *instance) checkCommitHistory(ctx context.Context) error {
 	if err := i.commitState.CheckNoLostCommit(ctx); err != nil {
 		return err
 	}

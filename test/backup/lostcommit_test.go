@@ -20,7 +20,12 @@ type lostCommitFixture struct {
 func newLostCommitFixture(t *testing.T, config testcluster.Config) *lostCommitFixture {
 	t.Helper()
 	config.ExecutorCount = 1
-	cluster := testcluster.Start(t, config)
+	return initLostCommitFixture(t, testcluster.Start(t, config))
+}
+
+func initLostCommitFixture(t *testing.T, cluster *testcluster.Cluster) *lostCommitFixture {
+	t.Helper()
+	testcluster.WaitUntil(t, "format version 2 is active", func() bool { _, err := cluster.Executors[0].Client.ListUsage(t.Context(), ""); return err == nil })
 	cluster.Create("ws", "")
 	return &lostCommitFixture{cluster, t, cluster.Executors[0].Client}
 }
@@ -46,6 +51,11 @@ func (f *lostCommitFixture) runScript(directory, script string) string {
 func (f *lostCommitFixture) commitScript(directory, script string) {
 	f.runScript(directory, script)
 	_, err := f.executor.Commit(f.t.Context(), directory, client.CommitOptions{Merge: client.MergeUnion})
+	require.NoError(f.t, err)
+}
+
+func (f *lostCommitFixture) rebaseMount(directory string, options client.RebaseOptions) {
+	_, err := f.executor.Rebase(f.t.Context(), directory, options)
 	require.NoError(f.t, err)
 }
 
@@ -155,4 +165,31 @@ func TestLostCommitConflictsAfterALiveRebase(t *testing.T) {
 	require.NoError(t, err)
 	f.commitScript(directory, "true")
 	require.Equal(t, "0\nother\nlost\n", f.runScript(f.createMount(), "cat log"))
+}
+
+func TestMountKeepsTheFilesOfALostCommitAfterARebase(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnEachBackend(t, func(t *testing.T, backend string) {
+		t.Parallel()
+		f, ctx := newLostCommitFixture(t, testcluster.Config{Backend: backend}), t.Context()
+		stored, lost := f.createMount(), f.createMount()
+		f.commitScript(stored, "echo 0 >stored")
+		f.stopSurvivor()
+		f.commitScript(lost, "mkdir new; echo 1 >new/file")
+		for _, directory := range []string{stored, lost, lost} {
+			f.rebaseMount(directory, client.RebaseOptions{})
+		}
+		f.DeclareLost()
+		f.commitScript(f.createMount(), "echo 2 >other")
+
+		_, err := f.executor.Commit(ctx, lost, client.CommitOptions{})
+		require.ErrorIs(t, err, client.ErrBaseExpired)
+		require.ErrorIs(t, f.executor.Unmount(ctx, lost, client.UnmountOptions{}), client.ErrBaseExpired)
+		require.NoError(t, f.executor.Unmount(ctx, stored, client.UnmountOptions{}))
+		require.Equal(t, []string{"new", "new/file", "other"}, f.listRebaseConflicts(lost))
+		f.rebaseMount(lost, client.RebaseOptions{Ours: []string{"new"}, Theirs: []string{"."}})
+		f.commitScript(lost, "true")
+		require.Equal(t, "new/file:1\nother:2\nstored:0\n", f.runScript(f.createMount(), "grep -r . | sort"))
+		require.NoError(t, f.executor.Unmount(ctx, lost, client.UnmountOptions{}))
+	})
 }

@@ -14,16 +14,42 @@ import (
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
-func TestRebaseDeletesALostPathThatAnEarlierReleaseUpdated(t *testing.T) {
-	t.Parallel()
-	cgroup := testcluster.NewCgroup(t, 0)
+func newEarlierExecutorFixture(t *testing.T) *lostCommitFixture {
+	t.Helper()
 	cluster := testcluster.Init(t, testcluster.Config{ExecutorCount: 1, Backend: testcluster.Copy})
 	executorNode := cluster.Executors[0]
 	executorNode.Argv[0] = testcluster.BuildCommit(t, "9f07e9e")
 	cluster.StartAll()
-	testcluster.WaitUntil(t, "format version 2 is active", func() bool { _, err := executorNode.Client.ListUsage(t.Context(), ""); return err == nil })
-	cluster.Create("ws", "")
-	f := &lostCommitFixture{cluster, t, executorNode.Client}
+	return initLostCommitFixture(t, cluster)
+}
+
+func TestUnmountDeletesALostCommitThatAnEarlierReleaseRebased(t *testing.T) {
+	t.Parallel()
+	f := newEarlierExecutorFixture(t)
+	executorNode, directory := f.Executors[0], f.createMount()
+	f.stopSurvivor()
+	f.commitScript(directory, "echo lost >file")
+	f.rebaseMount(directory, client.RebaseOptions{})
+	executorNode.Stop()
+	f.DeclareLost()
+	executorNode.Argv[0] = f.Binary
+	executorNode.Restart()
+	f.commitScript(f.createMount(), "echo 1 >other")
+
+	expectedfailure.Run(t, "rebased-lost-commit-is-reported-saved", `/file: no such file or directory$`, func() error {
+		if err := f.executor.Unmount(t.Context(), directory, client.UnmountOptions{}); !errors.Is(err, client.ErrBaseExpired) {
+			require.NoError(t, err)
+		}
+		_, err := os.Stat(filepath.Join(directory, "file"))
+		return err
+	})
+}
+
+func TestRebaseDeletesALostPathThatAnEarlierReleaseUpdated(t *testing.T) {
+	t.Parallel()
+	cgroup := testcluster.NewCgroup(t, 0)
+	f := newEarlierExecutorFixture(t)
+	executorNode := f.Executors[0]
 	directory := f.Mount(executorNode, "ws", client.MountOptions{Cgroup: cgroup.Path}).Path
 	f.stopSurvivor()
 	f.commitScript(directory, "echo lost >log")

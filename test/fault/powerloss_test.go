@@ -303,6 +303,8 @@ func TestOlderDataDirectoryDoesNotHideADeletion(t *testing.T) {
 	_, err := executor.Client.Commit(t.Context(), mount.Path, client.CommitOptions{})
 	require.ErrorIs(t, err, client.ErrBaseExpired)
 	require.ErrorIs(t, executor.Client.Unmount(t.Context(), mount.Path, client.UnmountOptions{}), client.ErrBaseExpired)
+	_, err = executor.Client.DrainWithCheckpoints(t.Context(), client.CheckpointOptions{})
+	require.ErrorIs(t, err, client.ErrBaseExpired)
 	for _, options := range []client.RebaseOptions{{}, {Ours: []string{"added"}}} {
 		_, err = executor.Client.Rebase(t.Context(), mount.Path, options)
 		require.ErrorIs(t, err, client.ErrConflict)

@@ -1,10 +1,14 @@
 package writeback
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/format"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -14,21 +18,33 @@ import (
 // After declare-lost or a restore, storage can lack commits that savedTree includes, so the mount has the only copy of their files.
 // A loss ends the mount's pin. A commit that was collected since, or inherited from an earlier release's checkpoint,
 // cannot be told from a lost one and counts as lost.
+// A rebase moves the mount's commits into its base. InheritedMountIds then has the last one, as its only key that does not exceed the base generation.
 
 const reasonLostCommit = "storage recovered from a loss, and the executor cannot tell whether this mount's commit of the path was lost or superseded: " +
 	"compare both versions before choosing, because --ours overwrites what other writers have committed"
 
+// mayHaveLostCommits reports whether storage has recovered from a loss, and the mount's pin has ended.
+func (l *CommitState) mayHaveLostCommits(ctx context.Context) (bool, error) {
+	if !l.storage.MayHaveLostChunks() {
+		return false, nil
+	}
+	if isActive, err := l.storage.QueryActive(ctx, format.StateVersion2); !isActive {
+		return false, err
+	}
+	_, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadHead, &pb.ReadHeadRequest{MountId: l.mountID.Bytes()})
+	if apierror.HasCode(err, apierror.BaseExpired) {
+		return true, nil
+	}
+	return false, err
+}
+
 // findLastStoredCommit returns the generation after which storage has no commit of the mount. That is its last commit unless one is lost.
 func (l *CommitState) findLastStoredCommit(ctx context.Context) (uint64, error) {
 	low, high := l.record.GetGeneration(), l.state.GetLastGeneration()
-	if high <= low || !l.storage.MayHaveLostChunks() {
+	if high <= low {
 		return high, nil
 	}
-	if isActive, err := l.storage.QueryActive(ctx, format.StateVersion2); !isActive {
-		return high, err
-	}
-	_, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadHead, &pb.ReadHeadRequest{MountId: l.mountID.Bytes()})
-	if !apierror.HasCode(err, apierror.BaseExpired) {
+	if mayBeLost, err := l.mayHaveLostCommits(ctx); !mayBeLost {
 		return high, err
 	}
 	for low < high {
@@ -66,20 +82,85 @@ func (l *CommitState) hasStoredCommitAfter(ctx context.Context, generation uint6
 	return false, nil
 }
 
+// getBaseCommit returns the generation of the mount's last commit that its base includes, or 0.
+func (l *CommitState) getBaseCommit() uint64 {
+	for generation := range l.state.GetInheritedMountIds() {
+		if generation <= l.record.GetGeneration() {
+			return generation
+		}
+	}
+	return 0
+}
+
+// isBaseCommitLost reports whether storage has neither the commit of getBaseCommit nor the base, which includes it.
+func (l *CommitState) isBaseCommitLost(ctx context.Context) (bool, error) {
+	generation := l.getBaseCommit()
+	if generation == 0 {
+		return false, nil
+	}
+	if mayBeLost, err := l.mayHaveLostCommits(ctx); !mayBeLost {
+		return false, err
+	}
+	hasCommit, err := l.hasStoredCommitAfter(ctx, generation-1)
+	if hasCommit || err != nil && !apierror.HasCode(err, apierror.NotFound) {
+		return false, err
+	}
+	response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadLog, &pb.ReadLogRequest{
+		Workspace: l.record.GetWorkspace().GetName(), BeforeGeneration: l.record.GetGeneration() + 1, Limit: 1,
+	})
+	if err != nil && !apierror.HasCode(err, apierror.NotFound) {
+		return false, err
+	}
+	isBase := func(info *pb.GenerationInfo) bool { return bytes.Equal(info.GetDigest(), l.record.GetDigest()) }
+	return !slices.ContainsFunc(response.GetGenerations(), isBase), nil
+}
+
+// KeepLastCommit records the last commit that storage has of previous, the commit state that a rebase replaces.
+func (l *CommitState) KeepLastCommit(ctx context.Context, previous *CommitState) error {
+	if isLost, err := previous.isBaseCommitLost(ctx); isLost || err != nil {
+		return err
+	}
+	generation, err := previous.findLastStoredCommit(ctx)
+	if generation <= previous.record.GetGeneration() {
+		generation = previous.getBaseCommit()
+	}
+	if err != nil || generation == 0 || generation > l.record.GetGeneration() {
+		return err
+	}
+	mountID, inheritedIDs := previous.mountID.Bytes(), previous.state.GetInheritedMountIds()
+	lastGenerations := slices.Sorted(maps.Keys(inheritedIDs))
+	if index, _ := slices.BinarySearch(lastGenerations, generation); index < len(lastGenerations) {
+		mountID = inheritedIDs[lastGenerations[index]]
+	}
+	state := l.newState()
+	state.InheritedMountIds = map[uint64][]byte{generation: mountID}
+	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+}
+
 // CheckNoLostCommit fails if storage has lost a commit of the mount. It asks storage only in a cluster that has recovered from a loss.
 func (l *CommitState) CheckNoLostCommit(ctx context.Context) error {
 	lastStored, err := l.findLastStoredCommit(ctx)
-	if err != nil || lastStored == l.state.GetLastGeneration() {
+	if err != nil {
 		return err
+	}
+	if lastStored == l.state.GetLastGeneration() {
+		if isLost, err := l.isBaseCommitLost(ctx); !isLost {
+			return err
+		}
 	}
 	return apierror.New(apierror.BaseExpired, "storage recovered from a loss, and has no record of the commit that %q made as generation %d. "+
 		"The executor cannot tell whether it was lost or collected. "+
 		"Its files are still in the mount: run `snapws rebase` and commit again, save them with `snapws commit --to-fork NAME`, or unmount with --discard",
-		l.record.GetDirectory(), l.state.GetLastGeneration())
+		l.record.GetDirectory(), cmp.Or(l.state.GetLastGeneration(), l.getBaseCommit()))
 }
 
 // listLostPaths returns, in path order, the paths that a lost commit may have saved, and that have other content in head.
 func (l *CommitState) listLostPaths(ctx context.Context, head manifest.Tree) ([]string, error) {
+	if isLost, err := l.isBaseCommitLost(ctx); err != nil {
+		return nil, err
+	} else if isLost { // The paths of the commits in the base are not recorded.
+		return slices.Collect(convertAll(listContentChanges(l.savedTree, head).all(), func(c change) string { return c.after.Path })), nil
+	}
 	lastStored, err := l.findLastStoredCommit(ctx)
 	if err != nil || lastStored == l.state.GetLastGeneration() {
 		return nil, err

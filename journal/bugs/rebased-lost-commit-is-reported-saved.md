@@ -1,0 +1,11 @@
+# After a rebase, a lost commit is reported as saved
+
+- **Status:** fixed, but open if an earlier release's executor made the rebase.
+- **Found by:** an independent tester (a model).
+- **Symptom:** A mount committed and rebased without `--live`, and `declare-lost` lost the commit. `commit` and `drain --checkpoint` exited 0, and `unmount` deleted the only copy (V3, C1).
+- **Cause:** A rebase replaces the commit state, so [the check for lost commits](lost-commit-was-reported-saved.md) had no commit to look for.
+- **Fix:** A rebase keeps the generation and the mount ID of the last commit. That commit counts as lost if storage has neither it nor the mount's base.
+- **Cost:** One more synced write in each rebase of a mount that has committed; not measured. In a cluster that has recovered from a loss, its `unmount` needs storage after a rebase too.
+  The paths of those commits are not kept, so after their loss every path that differs in the head conflicts, also one that only other writers changed.
+- **Limits:** An earlier release's rebase kept no such record. Its mount cannot be told from one that never committed, and no fix was tried.
+- **Tests:** `TestMountKeepsTheFilesOfALostCommitAfterARebase` and, as an expected failure, `TestUnmountDeletesALostCommitThatAnEarlierReleaseRebased` in `test/backup`.
