@@ -132,18 +132,19 @@ func TestOversizedRequestIsRefusedWithCertainty(t *testing.T) {
 }
 
 func TestExecutorDeadlinePrecedesCallers(t *testing.T) {
-	deadlines := make(chan time.Time, 1)
+	timeouts := make(chan time.Duration, 1)
 	client, _ := startExecutor(t, &fakeExecutor{onList: func(ctx context.Context) error {
 		deadline, _ := ctx.Deadline()
-		deadlines <- deadline
+		timeouts <- time.Until(deadline)
 		return nil
 	}})
-	deadline := time.Now().Add(time.Hour)
-	ctx, cancel := context.WithDeadline(t.Context(), deadline)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	_, err := client.ListMounts(ctx)
 	require.NoError(t, err)
-	require.WithinRange(t, <-deadlines, deadline.Add(-time.Minute), deadline.Add(-time.Millisecond))
+	timeout := <-timeouts
+	require.GreaterOrEqual(t, timeout, time.Hour-time.Minute)
+	require.LessOrEqual(t, timeout, time.Hour-time.Second)
 }
 
 func TestSlowCallReportsProgress(t *testing.T) {

@@ -47,6 +47,8 @@ def interrupt_at_next_entry(call: Callable[[], object], visited: set[object]) ->
             raise KeyboardInterrupt
 
     previous_trace = sys.gettrace()
+    # The trace function must not run in the finalizer of an abandoned generator, whose exception Python ignores.
+    gc.disable()
     sys.settrace(trace_entry)
     try:
         call()
@@ -54,6 +56,7 @@ def interrupt_at_next_entry(call: Callable[[], object], visited: set[object]) ->
         return interrupt
     finally:
         sys.settrace(previous_trace)
+        gc.enable()
     return None
 
 
@@ -70,8 +73,6 @@ def test_interrupt_names_or_removes_the_mount(
 
     visited: set[object] = set()
     generation = 1
-    # The trace function must not run in the finalizer of an abandoned generator, whose exception Python ignores.
-    gc.collect()
     interrupts = []
     while interrupt := interrupt_at_next_entry(functools.partial(use_mount, str(len(visited))), visited):
         interrupts.append(interrupt)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -83,29 +84,32 @@ func TestOnlySequentialMissesStartAScan(t *testing.T) {
 	require.Less(t, d.batches[index+1].priority, d.batches[index-1].priority)
 }
 
+// In real time, a write to the cache that outlasts batchWaitTimeout causes a second request.
 func TestScanFetchesEachChunkOnceInFewRequests(t *testing.T) {
-	storage := newStorage()
-	const fileCount, threadCount = 4000, 8
-	f, request := openFetcher(t, storage, Config{}), storage.commit(0, fileCount, 10_000)
-	request.OnDemand = true
-	defer f.scheduler.beginForeground()() // A scan must not yield.
-	view, err := f.OpenView(t.Context(), request)
-	require.NoError(t, err)
-	defer view.Release()
-	// Until the download knows its sources, each miss is a request of its own.
-	waitUntil(t, func() bool { return storage.sentBytes.Load() > 0 })
-	var group errgroup.Group
-	for thread := range threadCount {
-		group.Go(func() (err error) {
-			for index := 0; index < fileCount/threadCount && err == nil; index++ {
-				err = readFile(t.Context(), t, view, storage, thread*fileCount/threadCount+index)
-			}
-			return err
-		})
-	}
-	require.NoError(t, group.Wait())
-	require.Less(t, storage.chunkCallCount.Load(), int64(fileCount/20))
-	require.InEpsilon(t, fileCount*10_000, storage.sentBytes.Load(), 0.02)
+	synctest.Test(t, func(t *testing.T) {
+		storage := newStorage()
+		const fileCount, threadCount = 4000, 8
+		f, request := openFetcher(t, storage, Config{}), storage.commit(0, fileCount, 10_000)
+		request.OnDemand = true
+		defer f.scheduler.beginForeground()() // A scan must not yield.
+		view, err := f.OpenView(t.Context(), request)
+		require.NoError(t, err)
+		defer view.Release()
+		// Until the download knows its sources, each miss is a request of its own.
+		waitUntil(t, func() bool { return storage.sentBytes.Load() > 0 })
+		var group errgroup.Group
+		for thread := range threadCount {
+			group.Go(func() (err error) {
+				for index := 0; index < fileCount/threadCount && err == nil; index++ {
+					err = readFile(t.Context(), t, view, storage, thread*fileCount/threadCount+index)
+				}
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+		require.Less(t, storage.chunkCallCount.Load(), int64(fileCount/20))
+		require.InEpsilon(t, fileCount*10_000, storage.sentBytes.Load(), 0.02)
+	})
 }
 
 func TestReadHintsReachAnExecutorThatNeverHeldTheWorkspace(t *testing.T) {

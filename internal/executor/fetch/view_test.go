@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -200,43 +201,46 @@ func readFile(ctx context.Context, t *testing.T, view *View, storage *fakeStorag
 	return nil
 }
 
+// In real time, a write to the cache that outlasts batchWaitTimeout causes a second request.
 func TestOnDemandReadsOvertakeTheDownloadAndReadAhead(t *testing.T) {
-	storage, g := newStorage(), newGate()
-	f := openFetcher(t, storage, Config{})
-	// The download begins with the smallest files, which block it.
-	const blockedCount = 4000
-	storage.commit(0, blockedCount, 2500)
-	request := storage.commit(blockedCount, 1000, 10_000)
-	request.OnDemand = true
-	isBlocked := make(map[chunk.Hash]bool)
-	for entry := range storage.trees[1].All() {
-		isBlocked[entry.Chunks[0]] = entry.Path < getFileName(3000)
-	}
-	var blockedCallCount atomic.Int64
-	storage.setBeforeChunk(func(ctx context.Context, ref chunk.Ref) error {
-		if isBlocked[ref.Hash] && g.opened.Err() == nil {
-			blockedCallCount.Add(1)
-			return g.wait(ctx, ref)
+	synctest.Test(t, func(t *testing.T) {
+		storage, g := newStorage(), newGate()
+		f := openFetcher(t, storage, Config{})
+		// The download begins with the smallest files, which block it.
+		const blockedCount = 4000
+		storage.commit(0, blockedCount, 2500)
+		request := storage.commit(blockedCount, 1000, 10_000)
+		request.OnDemand = true
+		isBlocked := make(map[chunk.Hash]bool)
+		for entry := range storage.trees[1].All() {
+			isBlocked[entry.Chunks[0]] = entry.Path < getFileName(3000)
 		}
-		return nil
+		var blockedCallCount atomic.Int64
+		storage.setBeforeChunk(func(ctx context.Context, ref chunk.Ref) error {
+			if isBlocked[ref.Hash] && g.opened.Err() == nil {
+				blockedCallCount.Add(1)
+				return g.wait(ctx, ref)
+			}
+			return nil
+		})
+		view, err := f.OpenView(t.Context(), request)
+		require.NoError(t, err)
+		defer view.Release()
+		require.Equal(t, view.Tree().TotalBytes(), view.AwaitedBytes())
+		waitUntil(t, func() bool { return blockedCallCount.Load() == maxBackgroundCount })
+
+		require.NoError(t, readFile(t.Context(), t, view, storage, blockedCount))
+		require.EqualValues(t, 10_000, storage.sentBytes.Load())
+		for index := 1; index < 1000; index++ {
+			require.NoError(t, readFile(t.Context(), t, view, storage, blockedCount+index))
+		}
+		require.Less(t, storage.chunkCallCount.Load(), int64(maxBackgroundCount+16))
+
+		g.markOpened()
+		waitUntil(t, view.IsComplete)
+		require.NoError(t, readFile(t.Context(), t, view, storage, 0))
+		require.Equal(t, view.Tree().TotalBytes(), storage.sentBytes.Load())
 	})
-	view, err := f.OpenView(t.Context(), request)
-	require.NoError(t, err)
-	defer view.Release()
-	require.Equal(t, view.Tree().TotalBytes(), view.AwaitedBytes())
-	waitUntil(t, func() bool { return blockedCallCount.Load() == maxBackgroundCount })
-
-	require.NoError(t, readFile(t.Context(), t, view, storage, blockedCount))
-	require.EqualValues(t, 10_000, storage.sentBytes.Load())
-	for index := 1; index < 1000; index++ {
-		require.NoError(t, readFile(t.Context(), t, view, storage, blockedCount+index))
-	}
-	require.Less(t, storage.chunkCallCount.Load(), int64(maxBackgroundCount+16))
-
-	g.markOpened()
-	waitUntil(t, view.IsComplete)
-	require.NoError(t, readFile(t.Context(), t, view, storage, 0))
-	require.Equal(t, view.Tree().TotalBytes(), storage.sentBytes.Load())
 }
 
 func TestOnDemandViewOutlastsAnOutageAndDamage(t *testing.T) {
