@@ -98,6 +98,9 @@ type exchange struct {
 
 type exchangeKey struct{}
 
+// mountIDKey is the context key of the ID of the only mount on which a call may act.
+type mountIDKey struct{}
+
 func (e *exchange) recordConnection(info httptrace.GotConnInfo) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -123,6 +126,9 @@ func (h httpClient) Do(request *http.Request) (*http.Response, error) {
 	state, hasState := request.Context().Value(exchangeKey{}).(*exchange)
 	if hasState {
 		request.Header.Set("Snapws-Request-Id", state.requestID)
+	}
+	if mountID, ok := request.Context().Value(mountIDKey{}).(string); ok {
+		request.Header.Set("Snapws-Mount-Id", mountID)
 	}
 	if deadline, ok := request.Context().Deadline(); ok {
 		timeout := time.Until(deadline)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -126,9 +127,10 @@ func (c *Client) KeepRenewed(mount Mount) (stop func()) {
 	if err != nil {
 		release = func() {} // This process does not see the mount's parent, or cannot read it.
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), mountIDKey{}, mount.ID))
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
+		defer release()
 		for {
 			select {
 			case <-ctx.Done():
@@ -143,7 +145,7 @@ func (c *Client) KeepRenewed(mount Mount) (stop func()) {
 			}
 		}
 	})
-	return sync.OnceFunc(func() { cancel(); renewer.Wait(); release() })
+	return func() { cancel(); renewer.Wait() }
 }
 
 func getRenewalInterval(mount Mount) time.Duration {
@@ -151,6 +153,16 @@ func getRenewalInterval(mount Mount) time.Duration {
 		return maxRenewalInterval
 	}
 	return min(max(time.Duration(mount.TTLSeconds*float64(time.Second))/renewalsPerTTL, minRenewalInterval), maxRenewalInterval)
+}
+
+// hasMountEnded reports whether unmountErr is known to mean that mount no longer exists.
+// A mount whose directory was moved or removed gives ErrNotFound too.
+func (c *Client) hasMountEnded(ctx context.Context, mount Mount, unmountErr error) bool {
+	if !errors.Is(unmountErr, ErrNotFound) {
+		return false
+	}
+	mounts, err := c.ListMounts(ctx)
+	return err == nil && !slices.ContainsFunc(mounts, func(listed Mount) bool { return listed.ID == mount.ID })
 }
 
 // CleanupOptions selects the mounts that Cleanup removes.
@@ -211,7 +223,7 @@ func (c *Client) Cleanup(ctx context.Context, options CleanupOptions) (CleanupRe
 			result.Unmounted = append(result.Unmounted, mount.Path)
 		} else if errors.Is(err, ErrOutcomeUnknown) && errors.Unwrap(err) != nil { // The executor's own errors have no local cause.
 			return result, newError(ErrOutcomeUnknown, "unmount %q: %w", mount.Path, err)
-		} else if !errors.Is(err, ErrNotFound) {
+		} else if !c.hasMountEnded(ctx, mount, err) {
 			result.Kept = append(result.Kept, newKeptMount(mount.Path, GetCode(err), err.Error()))
 		}
 	}

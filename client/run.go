@@ -380,7 +380,9 @@ func (r *run) unmount(ctx context.Context, path string, options UnmountOptions) 
 		request.UnlessUnreported = r.result.Generation == 0 // The work may have failed without the result of its own commit.
 	}
 	if _, err := mutate(ctx, r.client, r.client.service.Unmount, request); err != nil {
-		return err
+		if mount, isKnown := r.mounts[path]; !isKnown || !r.client.hasMountEnded(ctx, mount, err) {
+			return err
+		}
 	}
 	_ = os.Remove(path) // The executor may have removed the empty directory already.
 	_ = os.Remove(path + socketDirectorySuffix)

@@ -78,7 +78,7 @@ func (t *callTable) WrapStreamingClient(next connect.StreamingClientFunc) connec
 
 func (t *callTable) runCall(ctx context.Context, spec connect.Spec, header http.Header, call func(context.Context) error) (err error) {
 	start, method, requestID := time.Now(), path.Base(spec.Procedure), header.Get(transport.RequestIDHeader)
-	ctx, tracker := progress.With(transport.WithRequestID(ctx, requestID))
+	ctx, tracker := progress.With(transport.WithRequestID(withExpectedMountID(ctx, header), requestID))
 	connectionContext := ctx
 	err = errHandlerPanicked // Every return replaces it.
 	defer func() {

@@ -113,6 +113,9 @@ func (s *service) Renew(ctx context.Context, request *pb.RenewRequest) (*pb.Moun
 	if err != nil {
 		return nil, err
 	}
+	if err := m.checkExpectedID(ctx); err != nil {
+		return nil, err
+	}
 	if status := m.status.Load(); status != nil && mayUse(ctx, status.record) {
 		s.renewMount(m)
 		if request.TtlNs == nil && !m.expiry.isUnmounting.Load() && s.mounts.get(m.directory) == m {

@@ -444,12 +444,15 @@ func (s *service) acquireMount(ctx context.Context, directory []byte) (*mount, e
 	if err != nil {
 		return nil, err
 	}
+	if err := m.checkExpectedID(ctx); err != nil {
+		return nil, err
+	}
 	if err := m.acquire(ctx); err != nil {
 		return nil, err
 	}
 	if m.isRemoved {
 		err = newNotMountedError(m.directory)
-	} else if !mayUse(ctx, m.record) {
+	} else if err = m.checkExpectedID(ctx); err == nil && !mayUse(ctx, m.record) {
 		err = apierror.New(apierror.PermissionDenied, "the mount at %q belongs to user %d, and the caller is user %d",
 			m.directory, m.record.GetOwner().GetUid(), getCaller(ctx).UID)
 	}

@@ -20,8 +20,9 @@ func TestCleanupSparesAMountThatReplacedTheListedOne(t *testing.T) {
 	cluster := testcluster.Start(t, testcluster.Config{StorageCount: 1})
 	w := newWorkspace(t, cluster, "echo 1 > a")
 	r, replaced := w.mount(0, ""), make(chan error, 1)
+	var isReplaced atomic.Bool
 	replacingClient := newProxiedClient(t, cluster, func(response *http.Response) error {
-		if strings.HasSuffix(response.Request.URL.Path, "/ListMounts") {
+		if strings.HasSuffix(response.Request.URL.Path, "/ListMounts") && !isReplaced.Swap(true) {
 			unmountErr := r.client.Unmount(t.Context(), r.Path, client.UnmountOptions{})
 			_, mountErr := r.client.Mount(t.Context(), w.name, r.Path, client.MountOptions{})
 			replaced <- errors.Join(unmountErr, mountErr)
@@ -31,6 +32,7 @@ func TestCleanupSparesAMountThatReplacedTheListedOne(t *testing.T) {
 	result, err := replacingClient.Cleanup(t.Context(), client.CleanupOptions{})
 	require.NoError(t, errors.Join(err, <-replaced))
 	require.Empty(t, result.Unmounted)
+	require.Empty(t, result.Kept)
 	require.Equal(t, files{"a": "1\n"}, r.readFiles())
 }
 

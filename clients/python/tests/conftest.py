@@ -15,22 +15,27 @@ PREVIOUS_RELEASE = "9f07e9e"
 
 
 @contextlib.contextmanager
-def start_cluster(binary: str, directory: Path) -> Iterator[str]:
+def start_cluster(binary: str, directory: Path, *startup_flags: str) -> Iterator[str]:
     """Start a real cluster, with a socket path that is too long for sockaddr_un."""
     flags = ["--dir", str(directory / ("long" * 30)), "--json"]
-    output = subprocess.check_output([binary, "dev", "up", "--storage=3", "--executors=1", "--detach", *flags])
+    command = [binary, "dev", "up", "--storage=3", "--executors=1", "--detach", *flags, *startup_flags]
+    output = subprocess.check_output(command)
     yield json.loads(output)["socket"]
     subprocess.run([binary, "dev", "down", *flags], check=True)
 
 
 @pytest.fixture(scope="session")
-def socket(tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
-    directory = tmp_path_factory.mktemp("cluster")
+def binary(tmp_path_factory: pytest.TempPathFactory) -> str:
     binary = os.environ.get("SNAPWS_TEST_BINARY")
     if not binary:
-        binary = str(directory / "snapws")
+        binary = str(tmp_path_factory.mktemp("build") / "snapws")
         subprocess.run(["go", "build", "-o", binary, "./cmd/snapws"], cwd=REPOSITORY_ROOT, check=True)
-    with start_cluster(binary, directory) as path:
+    return binary
+
+
+@pytest.fixture(scope="session")
+def socket(binary: str, tmp_path_factory: pytest.TempPathFactory) -> Iterator[str]:
+    with start_cluster(binary, tmp_path_factory.mktemp("cluster")) as path:
         yield path
 
 
@@ -47,6 +52,13 @@ def previous_client(tmp_path: Path) -> Iterator[snapws.Client]:
         yield client
         for mount in client.list_mounts():
             client.unmount(mount.path, discard=True)
+
+
+@pytest.fixture
+def copy_client(binary: str, tmp_path: Path) -> Iterator[snapws.Client]:
+    """Return a client of a cluster that uses the copy backend."""
+    with start_cluster(binary, tmp_path, "--executor-flag=--backend=copy") as path:
+        yield snapws.Client(path, timeout=120)
 
 
 @pytest.fixture

@@ -190,7 +190,7 @@ class AsyncMount(BaseMount):
 
     def __init__(self, client: AsyncClient, info: MountInfo, *, needs_ttl: bool = True) -> None:
         super().__init__(info, needs_ttl=needs_ttl)
-        self._client = client._replace_settings(record_call=self._record_call)
+        self._client = client._replace_settings(record_call=self._record_call, mount_id=info.mount_id)
 
     async def __aenter__(self) -> Self:
         await self._client._execute(self._enter_scope())

@@ -9,7 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
-from ._protocol import Call, Message, Operation, Settings, StrPath, find_socket
+from ._protocol import Call, Duration, Message, Operation, Settings, StrPath, convert_to_seconds, find_socket
 from ._scope import Scope
 from .results import MountInfo, Progress
 
@@ -26,13 +26,13 @@ def copy_documentation(operation: Callable[..., Any], method: Method, bound_coun
 
 
 class BaseClient:
-    def __init__(self, socket: StrPath | None = None, *, timeout: float | None = None) -> None:
+    def __init__(self, socket: StrPath | None = None, *, timeout: Duration | None = None) -> None:
         socket_path = str(Path(socket or find_socket()).absolute())
-        self._settings = Settings(socket_path, math.inf if timeout is None else timeout)
+        self._settings = Settings(socket_path, math.inf if timeout is None else convert_to_seconds(timeout))
 
-    def with_timeout(self, timeout: float | None) -> Self:
+    def with_timeout(self, timeout: Duration | None) -> Self:
         """Return a client with another timeout."""
-        return self._replace_settings(timeout=math.inf if timeout is None else timeout)
+        return self._replace_settings(timeout=math.inf if timeout is None else convert_to_seconds(timeout))
 
     def with_progress(self, report: Callable[[Progress], object]) -> Self:
         """Return a client whose slow calls invoke report several times a second."""
@@ -70,6 +70,8 @@ class BaseMount:
         is_commit = call.method in ("Commit", "CommitPaths")
         if is_commit and response and response.get("changed") and "_scope" in vars(self):
             self._scope.committed_generation = int(response["generation"])
+        elif call.method == "Unmount" and response is not None and "_scope" in vars(self):
+            self._scope.record_unmount()
 
     def _enter_scope(self) -> Operation[None]:
         self._scope = Scope(self.info)

@@ -4,8 +4,8 @@ from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 
 from . import results
-from ._operations import list_mounts, send_unmount
-from ._protocol import Call, Operation, Wait
+from ._operations import list_mounts, may_be_mounted, send_unmount
+from ._protocol import Call, Duration, Operation, Wait, convert_to_seconds
 from .errors import BusyError, InvalidArgumentError, NotFoundError, OutcomeUnknownError, SnapwsError, UnavailableError
 
 _DRAIN_POLL_SECONDS = 0.25
@@ -42,7 +42,7 @@ def cancel_drain() -> Operation[int]:
 
 
 def cleanup(
-    *, older_than: timedelta | None = None, labels: Mapping[str, str] | None = None, discard: bool = False
+    *, older_than: Duration | None = None, labels: Mapping[str, str] | None = None, discard: bool = False
 ) -> Operation[results.CleanupResult]:
     """Unmount the mounts that have all of labels and are older_than (by default 24 hours, or with labels any age).
 
@@ -56,15 +56,16 @@ def cleanup(
         older_than = timedelta(hours=0 if labels else 24)
     result = results.CleanupResult([], [])
     for info in (yield from list_mounts()):
-        if datetime.now(UTC) - info.mounted_time >= older_than and (labels or {}).items() <= info.labels.items():
+        age_seconds = (datetime.now(UTC) - info.mounted_time).total_seconds()
+        if age_seconds >= convert_to_seconds(older_than) and (labels or {}).items() <= info.labels.items():
             try:
                 options = {"mountId": info.mount_id, "discard": discard, "unlessUnreported": not discard}
                 if commit := (yield from send_unmount(info.path, options | {"unlessRenewed": True})):
                     result.unreported_commits.append(commit)
                 result.unmounted.append(info.path)
-            except NotFoundError:
-                pass  # It has ended meanwhile.
             except SnapwsError as error:
+                if isinstance(error, NotFoundError) and not (yield from may_be_mounted(info)):
+                    continue
                 if isinstance(error, OutcomeUnknownError) and not error._is_from_executor:
                     failure = OutcomeUnknownError(f"unmount {str(info.path)!r}: {error}")
                     failure.cleanup_result = result

@@ -544,14 +544,29 @@ def send_unmount(directory: StrPath, options: Message) -> Operation[results.Unre
     return results.UnreportedCommit(generation != 0, request_id, commit.get("workspace", ""), generation, replayed)
 
 
-def end_own_mount(path: Path, *, discard: bool = False) -> Operation[None]:
+def end_own_mount(path: Path, *, mount_id: str = "", discard: bool = False) -> Operation[None]:
     """Unmount for a with block or a run. A mount stays while no caller knows of its applied commit."""
     try:
-        yield from send_unmount(path, {"discard": discard, "unlessUnreported": not discard})
+        yield from send_unmount(path, {"mountId": mount_id, "discard": discard, "unlessUnreported": not discard})
     except NotFoundError:
-        # A mount whose directory was moved or removed gives this error too.
-        if any(info.path == path for info in (yield from list_mounts())):
+        if (yield from is_mounted(path, mount_id)):
             raise
+
+
+def is_mounted(path: Path, mount_id: str) -> Operation[bool]:
+    """Return whether path has the mount with mount_id, or any mount if that is empty.
+
+    NotFoundError does not show it, because a mount whose directory was moved or removed gives that too.
+    """
+    return any(info.path == path and mount_id in ("", info.mount_id) for info in (yield from list_mounts()))
+
+
+def may_be_mounted(info: results.MountInfo) -> Operation[bool]:
+    """Return False if the mount is known to have ended."""
+    try:
+        return (yield from is_mounted(info.path, info.mount_id))
+    except SnapwsError:
+        return True
 
 
 def list_mounts() -> Operation[list[results.MountInfo]]:

@@ -126,9 +126,13 @@ Operation: TypeAlias = Generator[Call | ReadSettings | RestartTimeout | Shielded
 """Yields steps, and receives the result or the exception of each, so that both clients share it."""
 
 
+def convert_to_seconds(duration: Duration) -> float:
+    return duration.total_seconds() if isinstance(duration, timedelta) else duration
+
+
 def encode_duration(duration: Duration | None) -> str:
     """Return nanoseconds, with 0 for None."""
-    seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration or 0
+    seconds = convert_to_seconds(duration or 0)
     if not 0 <= seconds * 1e9 <= _MAX_NANOSECONDS:
         raise errors.InvalidArgumentError(f"ttl is {duration!r}, expected 0 to 292 years")
     return str(math.ceil(seconds * 1e9))
@@ -174,6 +178,8 @@ class Settings:
     report_progress: Callable[[Progress], object] | None = None
     record_call: Callable[[Call, Message | None], None] | None = None
     """Given each call before it is sent, and again with its result."""
+    mount_id: str = ""
+    """If set, a call on any other mount raises NotFoundError."""
 
 
 def execute(settings: Settings, operation: Operation[T]) -> Generator[Wait | Work, Any, T]:
@@ -345,6 +351,8 @@ class _Exchange:
             ("Content-Length", str(len(body))) if self._call.upload is None else ("Transfer-Encoding", "chunked"),
             ("Snapws-Request-Id", self._request_id),
         ]
+        if self._settings.mount_id:
+            headers.append(("Snapws-Mount-Id", self._settings.mount_id))
         timeout = self._deadline - time.monotonic()
         if timeout <= 0:
             raise errors.UnavailableError(f"the timeout expired before {self._call.method} was sent")

@@ -64,8 +64,14 @@ class Scope:
         threading.Thread(target=self._renew, args=(settings,), name="snapws-renew", daemon=True).start()
 
     def stop_renewals(self) -> None:
-        self._hold.close()
+        with contextlib.suppress(IndexError):  # A concurrent call from the renewal thread has popped the callback.
+            self._hold.close()
         self._is_stopped.set()
+
+    def record_unmount(self) -> None:
+        """Release the path, which another mount can now take."""
+        self._is_unmounted = True
+        self.stop_renewals()
 
     def _renew(self, settings: Settings) -> None:
         ttl = self.info.ttl
@@ -73,7 +79,7 @@ class Scope:
             try:
                 ttl = run_blocking(settings, operations.renew(self.info.path)).ttl
             except errors.NotFoundError:
-                return
+                self.stop_renewals()
             except errors.SnapwsError:
                 pass  # The executor is not accepting renewals, so the TTL is not running.
 
@@ -82,6 +88,8 @@ class Scope:
         if self.info.ttl:
             try:
                 yield from operations.renew(self.info.path, ttl=0)
+            except errors.NotFoundError:
+                pass  # A record would replace that of the next mount at the path.
             except errors.SnapwsError:
                 write_ttl_removal(self.info.path, self.info.mount_id)
 
@@ -119,20 +127,15 @@ class Scope:
         self.stop_renewals()
 
     def _unmount(self, path: Path, pending_error: BaseException | None) -> Operation[None]:
+        if self._is_unmounted:
+            return
         try:
-            yield from operations.end_own_mount(path)
+            yield from operations.end_own_mount(path, mount_id=self.info.mount_id)
         except errors.SnapwsError as error:
-            if not isinstance(error, errors.OutcomeUnknownError) or (yield from self._may_be_mounted()):
+            if not isinstance(error, errors.OutcomeUnknownError) or (yield from operations.may_be_mounted(self.info)):
                 yield from self.remove_ttl()
                 errors.note_kept_mount(pending_error or error, path)
                 if pending_error is None:
                     raise
                 return
         self._is_unmounted = True
-
-    def _may_be_mounted(self) -> Operation[bool]:
-        """Return False if an unmount whose reply was lost is known to be applied."""
-        try:
-            return any(info.path == self.info.path for info in (yield from operations.list_mounts()))
-        except errors.SnapwsError:
-            return True

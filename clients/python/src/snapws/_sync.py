@@ -51,7 +51,7 @@ def _bind(operation: Callable[Concatenate[StrPath, P], Operation[T]]) -> Callabl
 class Client(BaseClient):
     """A client of one executor, safe for use by several threads and after a fork.
 
-    socket defaults to that of the command line. timeout bounds each operation in seconds, retries included.
+    socket defaults to that of the command line. timeout bounds each operation, retries included.
     """
 
     def close(self) -> None:
@@ -153,7 +153,7 @@ class Mount(BaseMount):
 
     def __init__(self, client: Client, info: MountInfo, *, needs_ttl: bool = True) -> None:
         super().__init__(info, needs_ttl=needs_ttl)
-        self._client = client._replace_settings(record_call=self._record_call)
+        self._client = client._replace_settings(record_call=self._record_call, mount_id=info.mount_id)
 
     def __enter__(self) -> Self:
         try:
