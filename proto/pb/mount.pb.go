@@ -1100,8 +1100,10 @@ type CommitState struct {
 	AcknowledgedRefusal *AcknowledgedRefusal `protobuf:"bytes,22,opt,name=acknowledged_refusal,json=acknowledgedRefusal,proto3" json:"acknowledged_refusal,omitempty"`
 	// The acknowledgement_id of the last request that was opened while no commit was pending. It identifies that request's record.
 	LastAcknowledgementId string `protobuf:"bytes,23,opt,name=last_acknowledgement_id,json=lastAcknowledgementId,proto3" json:"last_acknowledgement_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The mount's last accepted commit before its last plain rebase, which resets last_generation.
+	LastGenerationBeforeRebase uint64 `protobuf:"varint,24,opt,name=last_generation_before_rebase,json=lastGenerationBeforeRebase,proto3" json:"last_generation_before_rebase,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *CommitState) Reset() {
@@ -1216,6 +1218,13 @@ func (x *CommitState) GetLastAcknowledgementId() string {
 		return x.LastAcknowledgementId
 	}
 	return ""
+}
+
+func (x *CommitState) GetLastGenerationBeforeRebase() uint64 {
+	if x != nil {
+		return x.LastGenerationBeforeRebase
+	}
+	return 0
 }
 
 // What the last acknowledgement of an error removed from a CommitState. Its client can still report outcome_unknown, if the reply was lost.
@@ -1502,7 +1511,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11has_inherited_key\x18\x04 \x01(\bR\x0fhasInheritedKey\x124\n" +
 	"\x16has_unknown_conditions\x18\x05 \x01(\bR\x14hasUnknownConditions\x128\n" +
 	"\vown_changes\x18\x06 \x03(\v2\x17.snapws.v1.PreconditionR\n" +
-	"ownChanges\"\xff\x05\n" +
+	"ownChanges\"\xc2\x06\n" +
 	"\vCommitState\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1d\n" +
 	"\n" +
@@ -1518,7 +1527,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x18forgotten_change_set_ids\x18\x06 \x03(\fR\x15forgottenChangeSetIds\x12]\n" +
 	"\x13inherited_mount_ids\x18\x1f \x03(\v2-.snapws.v1.CommitState.InheritedMountIdsEntryR\x11inheritedMountIds\x12Q\n" +
 	"\x14acknowledged_refusal\x18\x16 \x01(\v2\x1e.snapws.v1.AcknowledgedRefusalR\x13acknowledgedRefusal\x126\n" +
-	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\x1aD\n" +
+	"\x17last_acknowledgement_id\x18\x17 \x01(\tR\x15lastAcknowledgementId\x12A\n" +
+	"\x1dlast_generation_before_rebase\x18\x18 \x01(\x04R\x1alastGenerationBeforeRebase\x1aD\n" +
 	"\x16InheritedMountIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb9\x01\n" +

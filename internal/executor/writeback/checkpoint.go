@@ -148,6 +148,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 		return nil, err
 	}
 	description := &pb.CheckpointDescription{Rules: l.record.GetWorkspace().GetRules(), State: l.state, Directories: l.locateDirectories(capture, savedPaths)}
+	l.markDirectoryChanges(savedPaths, changes)
 	for _, path := range sortKeys(savedPaths) {
 		description.SavedPaths = append(description.SavedPaths, savedPaths[path])
 	}

@@ -112,7 +112,7 @@ func (l *CommitState) Commit(ctx context.Context, request *pb.CommitRequest, cap
 	} else if !c.mayMerge() {
 		response, err = c.attempt(ctx, c.newVerbatimProposal(), request.GetReservationId())
 	} else {
-		response, err = c.mergeUntilAccepted(ctx)
+		response, err = c.mergeOrReplay(ctx)
 	}
 	if apierror.HasCode(err, apierror.Conflict) {
 		l.conflictGlobs.recordConflicts(l.workspaceID.Bytes(), apierror.From(err).Conflicts, c.scopes)

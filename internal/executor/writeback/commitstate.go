@@ -189,6 +189,7 @@ func (l *CommitState) newState() *pb.CommitState {
 		LastGeneration: l.state.GetLastGeneration(), LastIndex: l.state.GetLastIndex(), Rebased: l.GetRebased(),
 		ChangeSetCount: l.state.GetChangeSetCount(), ForgottenChangeSetIds: l.state.GetForgottenChangeSetIds(), InheritedMountIds: l.state.GetInheritedMountIds(),
 		AcknowledgedRefusal: l.state.GetAcknowledgedRefusal(), LastAcknowledgementId: l.state.GetLastAcknowledgementId(),
+		LastGenerationBeforeRebase: l.state.GetLastGenerationBeforeRebase(),
 	}
 }
 

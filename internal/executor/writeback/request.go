@@ -355,13 +355,16 @@ func (l *CommitState) KeepRequests(previous *CommitState, plan *RebasePlan) erro
 		return err
 	}
 	state, old := l.newState(), previous.state
-	if old.GetOpenRequest() == nil && old.GetUnreported() == nil && old.GetSuperseding() == nil {
+	state.LastGenerationBeforeRebase = previous.getLastOwnGeneration()
+	resumedPaths := previous.listResumedPaths(plan, l.savedTree)
+	if old.GetOpenRequest() == nil && old.GetUnreported() == nil && old.GetSuperseding() == nil &&
+		state.LastGenerationBeforeRebase == 0 && len(resumedPaths) == 0 {
 		return nil
 	}
 	state.OpenRequest = previous.addOwnChanges(old.GetOpenRequest())
-	state.Unreported, state.Superseding = old.GetUnreported(), narrowSuperseding(old.GetSuperseding(), plan.Changes)
+	state.Unreported, state.Superseding = old.GetUnreported(), previous.rebaseSuperseding(plan.capturedTree, plan.Changes)
 	state.LastAcknowledgementId = old.GetLastAcknowledgementId()
-	return l.update(mountstore.Update{State: state}, mountstore.Synced)
+	return l.update(mountstore.Update{State: state, SavedPaths: resumedPaths}, mountstore.Synced)
 }
 
 // migrateRequest gives the stored state of an earlier release its open request, from what its pending commit or its refusal has.

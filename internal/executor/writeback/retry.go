@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
@@ -27,6 +29,22 @@ type mergeLoop struct {
 	// chainedAttemptCount counts the merges with predicted content. predictedPath is the path of the last merge that had such content.
 	chainedAttemptCount int
 	predictedPath       string
+}
+
+// mergeOrReplay is mergeUntilAccepted, but returns the result of the request key, if that is applied, in place of a conflict.
+// The executor finds the conflicts of a merge without sending the key to storage, and their cause can be the key's first commit.
+func (c *commit) mergeOrReplay(ctx context.Context) (*pb.CommitResponse, error) {
+	preconditions := slices.Collect(convertAll(slices.Values(c.preconditions), proto.CloneOf))
+	response, conflictErr := c.mergeUntilAccepted(ctx)
+	if !apierror.HasCode(conflictErr, apierror.Conflict) {
+		return response, conflictErr
+	}
+	if first, err := c.lookUpFirstResult(ctx); first == nil || first.GetError() != nil {
+		return nil, cmp.Or(err, conflictErr)
+	}
+	// The replay of this attempt marks the changes as replayed. If the key expires first, storage must check the unmerged Git directories.
+	c.preconditions = preconditions
+	return c.attempt(ctx, c.newVerbatimProposal(), nil)
 }
 
 func (c *commit) mergeUntilAccepted(ctx context.Context) (response *pb.CommitResponse, err error) {
@@ -203,6 +221,7 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})
+	m.isCommit = true
 	for change := range l.changes.all() {
 		switch path := change.after.Path; {
 		case l.isGitChange(change):

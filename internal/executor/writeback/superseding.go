@@ -1,6 +1,7 @@
 package writeback
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,7 +25,8 @@ import (
 //
 //   - Only a commit with REPLAYED_CHANGES_SAVE saves a covered path.
 //   - A path stays covered until a commit or a rebase finds it without a change, or it is saved.
-//   - A change is skipped only if it is exactly what was replayed, and no other change depends on it. So no new work is left out.
+//   - A change is skipped only if it is exactly what was replayed, or a rebase's merge of that, and no other change depends on it.
+//     So no new work is left out.
 
 const (
 	reasonReplayed = "a change of a replayed commit"
@@ -98,6 +100,11 @@ func (l *CommitState) isSameWork(response *pb.CommitResponse) bool {
 	return response.GetChanged() && !l.state.GetOpenRequest().GetHasInheritedKey()
 }
 
+// getLastOwnGeneration returns the generation of the last commit that the mount made or inherited, also across rebases, or 0.
+func (l *CommitState) getLastOwnGeneration() uint64 {
+	return cmp.Or(l.state.GetLastGeneration(), l.state.GetLastGenerationBeforeRebase())
+}
+
 // addSuperseding returns the superseding outcome after the pending commit got the replayed response.
 func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOutcome, error) {
 	previous := l.state.GetSuperseding()
@@ -112,7 +119,8 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 	// Only the content of a path's last replay can be skipped: a return to an earlier one is new work.
 	latestDigests := map[string]string{}
 	// A resumed mount can repeat the last commit of its original.
-	isOwnCommit := response.GetChanged() && response.GetGeneration() == l.state.GetLastGeneration()
+	isOwnCommit := response.GetChanged() && response.GetGeneration() == l.getLastOwnGeneration()
+	hasOwnSavedPaths := isOwnCommit && l.state.GetLastGeneration() != 0 // A plain rebase discards them.
 	err := l.forEachPendingChange(func(entry manifest.Entry) {
 		saved, digest := l.saved[entry.Path], computeChangeDigest(entry)
 		if isOwnCommit && (digest == saved.resumedDigest || entry.Kind == manifest.Directory || l.savedTree.Get(entry.Path).Kind == manifest.Directory) {
@@ -120,7 +128,8 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 		}
 		isCovered[entry.Path], hasNewChange, latestDigests[digest[:pathDigestBytes]] = true, true, digest
 		// A checkpointed change can hold other work than that of this key, as can a path that the mount's own commit lacks.
-		if l.isSameWork(response) && saved.changeSetID == "" && (!isOwnCommit || uint64(saved.baseGeneration) == response.GetGeneration()) {
+		isCheckpointed := saved.changeSetID != "" || digest == saved.resumedDigest
+		if l.isSameWork(response) && !isCheckpointed && (!hasOwnSavedPaths || uint64(saved.baseGeneration) == response.GetGeneration()) {
 			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(digest))
 		}
 	})
@@ -147,14 +156,26 @@ func (l *CommitState) removeSavedPaths() (*pb.CommitOutcome, error) {
 	return removeCoveredPaths(l.state.GetSuperseding(), func(path string) bool { return isSaved[path] }), err
 }
 
-// narrowSuperseding returns outcome, which may be nil, without the paths whose changes a rebase has dropped.
-func narrowSuperseding(outcome *pb.CommitOutcome, remaining []manifest.Entry) *pb.CommitOutcome {
+// rebaseSuperseding returns the superseding outcome after a rebase of captured that leaves the changes in remaining.
+// It no longer covers the dropped changes, and the merge result of a skippable change is skippable in its place.
+func (l *CommitState) rebaseSuperseding(captured manifest.Tree, remaining []manifest.Entry) *pb.CommitOutcome {
+	outcome := l.state.GetSuperseding()
 	if outcome == nil || len(remaining) == 0 {
 		return nil
 	}
-	isChanged := map[string]bool{}
+	isChanged, mergedDigests := map[string]bool{}, map[string]string{}
 	for _, entry := range remaining {
 		isChanged[entry.Path] = true
+		if own := captured.Get(entry.Path); !own.HasSameContent(entry) && l.isSkippableReplay(own) {
+			mergedDigests[computeChangeDigest(own)] = computeChangeDigest(entry)
+		}
+	}
+	if len(mergedDigests) > 0 {
+		outcome = proto.CloneOf(outcome)
+		for index, digest := range outcome.GetSkippableDigests() {
+			outcome.SkippableDigests[index] = []byte(cmp.Or(mergedDigests[string(digest)], string(digest)))
+		}
+		slices.SortFunc(outcome.SkippableDigests, slices.Compare)
 	}
 	return removeCoveredPaths(outcome, func(path string) bool { return !isChanged[path] })
 }
@@ -166,7 +187,7 @@ func (l *CommitState) NarrowSuperseding(plan *LivePlan) error {
 	}
 	head := plan.head.Tree()
 	isTimeOnly := func(entry manifest.Entry) bool { return entry.HasSameContent(head.Get(entry.Path)) }
-	return l.storeSuperseding(narrowSuperseding(l.state.GetSuperseding(), slices.DeleteFunc(slices.Clone(plan.Changes), isTimeOnly)))
+	return l.storeSuperseding(l.rebaseSuperseding(plan.capturedTree, slices.DeleteFunc(slices.Clone(plan.Changes), isTimeOnly)))
 }
 
 func (l *CommitState) storeSuperseding(outcome *pb.CommitOutcome) error {
@@ -216,6 +237,15 @@ func (l *CommitState) splitReplayedChanges(changes changeList) (others, replayed
 func (l *CommitState) isSkippableReplay(entry manifest.Entry) bool {
 	_, found := slices.BinarySearchFunc(l.state.GetSuperseding().GetSkippableDigests(), []byte(computeChangeDigest(entry)), slices.Compare)
 	return found
+}
+
+// isSkippedReplay reports whether entry is a replayed change that a commit of the whole mount has skipped.
+func (l *CommitState) isSkippedReplay(entry manifest.Entry) bool {
+	outcome := l.state.GetSuperseding()
+	_, isCovered := slices.BinarySearchFunc(outcome.GetResponse().GetSkipped(), entry.Path, func(covered *pb.SkippedPath, path string) int {
+		return cmp.Compare(string(covered.GetPath()), path)
+	})
+	return isCovered && outcome.GetIsSkipped() && l.isSkippableReplay(entry)
 }
 
 func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeList) []*pb.SkippedPath {
@@ -325,4 +355,23 @@ func markResumedChanges(savedPaths []*pb.SavedPath, base manifest.Tree, changes 
 			saved.ResumedDigest = []byte(computeChangeDigest(tree.Get(string(saved.GetEntry().GetPath()))))
 		}
 	}
+}
+
+// markDirectoryChanges is markResumedChanges for the changes of directories, which need not have a change set. savedPaths are those of a new checkpoint.
+func (l *CommitState) markDirectoryChanges(savedPaths map[string]*pb.SavedPath, changes changeList) {
+	for c := range changes.all() {
+		if c.isDirectory() {
+			l.getSavedMessage(savedPaths, c.after.Path).ResumedDigest = []byte(computeChangeDigest(c.after))
+		}
+	}
+}
+
+// listResumedPaths returns the saved paths, on top of head, that mark the changes of plan which the mount has not edited since it resumed them.
+func (l *CommitState) listResumedPaths(plan *RebasePlan, head manifest.Tree) (savedPaths []*pb.SavedPath) {
+	for _, entry := range plan.Changes {
+		if digest := l.saved[entry.Path].resumedDigest; digest != "" && digest == computeChangeDigest(plan.capturedTree.Get(entry.Path)) {
+			savedPaths = append(savedPaths, &pb.SavedPath{Entry: head.Get(entry.Path).ToProto(), ResumedDigest: []byte(computeChangeDigest(entry))})
+		}
+	}
+	return savedPaths
 }

@@ -1,0 +1,111 @@
+package writeback
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quillfern/snapws/client"
+	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/test/testcluster"
+)
+
+func TestResumedRepeatKeepsCheckpointedChanges(t *testing.T) {
+	step := client.CommitOptions{RequestID: "step"}
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, script := range map[string]string{"files": "echo 2 >> log", "directories": "mkdir inbox; rmdir report"} {
+			for _, rebasedMount := range []string{"original", "resumed"} {
+				t.Run(name+"/rebase of "+rebasedMount, func(t *testing.T) {
+					w := newWorkspace(t, cluster, "mkdir report")
+					original := w.mount(0, "echo 1 > log")
+					original.commit(step)
+					if rebasedMount == "original" {
+						original.rebase(client.RebaseOptions{})
+						w.change("echo 1 > other")
+						original.rebase(client.RebaseOptions{})
+					}
+					resumed := w.resume(1, original.execute(script).checkpoint())
+					if rebasedMount == "resumed" {
+						resumed.rebase(client.RebaseOptions{})
+					}
+					require.True(t, resumed.commit(step).Replayed)
+					result := resumed.commit(skipReplayed)
+					require.Empty(t, result.Skipped)
+					require.True(t, result.Changed)
+					require.Equal(t, resumed.readFiles(), w.readHead())
+				})
+			}
+			t.Run(name+"/key of another mount", func(t *testing.T) {
+				w := newWorkspace(t, cluster, "mkdir report")
+				resumed := w.resume(1, w.mount(0, script).checkpoint())
+				w.mount(0, "echo 1 > other").commit(step)
+				require.True(t, resumed.commit(step).Replayed)
+				resumed.failCommit(skipReplayed, client.ErrAlreadyExists)
+				require.True(t, resumed.commit(saveReplayed).Changed)
+			})
+		}
+	})
+}
+
+func TestMergeConflictWithAnAppliedKeyIsReplayed(t *testing.T) {
+	step := client.CommitOptions{RequestID: "step", Merge: client.MergeText}
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, isCheckpointed := range []bool{false, true} {
+			t.Run(fmt.Sprint("isCheckpointed=", isCheckpointed), func(t *testing.T) {
+				w := newWorkspace(t, cluster, "seq 9 > state")
+				first, second := w.mount(0, "sed -i 1s/$/a/ state"), w.mount(1, "sed -i 3s/$/b/ state")
+				w.change("sed -i 5s/$/c/ state")
+				first.commit(text)
+				second.commit(text)
+				if first.execute("sed -i 9s/$/d/ state"); isCheckpointed {
+					second = w.resume(1, first.checkpoint())
+				} else {
+					second.execute("sed -i 9s/$/d/ state")
+				}
+				generation := first.commit(step).Generation
+				second.failCommit(client.CommitOptions{RequestID: "unused", Merge: client.MergeText}, client.ErrConflict)
+				result := second.commit(step)
+				require.True(t, result.Replayed)
+				require.Equal(t, generation, result.Generation)
+				second.failCommit(text, client.ErrAlreadyExists)
+			})
+		}
+	})
+}
+
+func TestMergingRebaseKeepsAReplayedChangeSkippable(t *testing.T) {
+	const appendCharge = "echo charge >> log"
+	step := client.CommitOptions{RequestID: "step"}
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, c := range []struct{ isLive, isSkipped bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			t.Run(fmt.Sprintf("isLive=%t,isSkipped=%t", c.isLive, c.isSkipped), func(t *testing.T) {
+				var options client.MountOptions
+				if c.isLive {
+					options.Cgroup = testcluster.NewCgroup(t, cgroup.AnyVersion).Path
+				}
+				w := newWorkspace(t, cluster, "echo base > log")
+				r := w.mountWith(0, options).execute(appendCharge)
+				w.mount(1, appendCharge).commit(step)
+				require.True(t, r.commit(step).Replayed)
+				if c.isSkipped {
+					r.commit(skipReplayed)
+				}
+				result := r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Live: c.isLive})
+				if c.isSkipped {
+					require.Equal(t, "base\ncharge\n", r.readFiles()["log"])
+					require.Equal(t, []string{"log"}, listSkippedPaths(result.Skipped))
+				}
+				r.execute("echo 1 > output").commit(skipReplayed)
+				require.Equal(t, files{"log": "base\ncharge\n", "output": "1\n"}, w.readHead())
+				require.Empty(t, r.listChanges())
+				if r.execute("echo fee >> log"); c.isSkipped {
+					r.commit(plain)
+					require.Equal(t, "base\ncharge\nfee\n", w.readHead()["log"])
+				} else {
+					r.failCommit(skipReplayed, client.ErrAlreadyExists)
+				}
+			})
+		}
+	})
+}
