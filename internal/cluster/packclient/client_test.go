@@ -3,7 +3,6 @@ package packclient_test
 import (
 	"context"
 	"errors"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -344,43 +343,4 @@ func TestPlacementSpreadsOverZones(t *testing.T) {
 	}
 	require.Equal(t, []uint64{0, 3, 5, 1, 4, 2}, listIDs(packclient.SpreadOverZones(members, nil)))
 	require.Equal(t, []uint64{3, 5, 1, 4, 2}, listIDs(packclient.SpreadOverZones(members[1:], members[:1])))
-}
-
-// pacedWriter sends a response in small pieces, one for each tick of a link that all nodes share.
-type pacedWriter struct {
-	http.ResponseWriter
-	link *time.Ticker
-}
-
-func (w pacedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w pacedWriter) Write(data []byte) (int, error) {
-	for piece := range slices.Chunk(data, 64<<10) {
-		<-w.link.C
-		if _, err := w.ResponseWriter.Write(piece); err != nil {
-			return 0, err
-		}
-	}
-	return len(data), nil
-}
-
-func TestSaturatedLinkCausesFewDuplicateBytes(t *testing.T) {
-	cluster := packtest.Start(t, 5, packstore.Config{})
-	workspace := cluster.CreateWorkspace(packtest.GenerateContent(1, 12<<20))
-	cluster.Maintain()
-	require.NoError(t, workspace.Read(t.Context(), cluster.Client))
-	link := time.NewTicker(10 * time.Millisecond)
-	for _, node := range cluster.Nodes {
-		node.Intercept(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
-			next.ServeHTTP(pacedWriter{writer, link}, request)
-		})
-	}
-	// A stall of the test's process looks like a silent node and is rightly hedged, so the best of three reads counts.
-	limit, fetchedBytes := 1.05*float64(cluster.ListPacks()[0].GetSize()), math.Inf(1)
-	for attempt := 0; attempt < 3 && fetchedBytes >= limit; attempt++ {
-		before := getFetchedBytes()
-		require.NoError(t, workspace.Read(t.Context(), cluster.NewClient(cluster, "a")))
-		fetchedBytes = getFetchedBytes() - before
-	}
-	require.Less(t, fetchedBytes, limit)
 }

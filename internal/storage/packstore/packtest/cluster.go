@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,8 +89,12 @@ func (c *Cluster) issueIdentity(subject identity.Subject) *identity.Identity {
 
 // NewClient returns the client of a new executor, which learns the membership from source.
 func (c *Cluster) NewClient(source packclient.Cluster, zone string) *packclient.Client {
-	self := c.issueIdentity(identity.Subject{Name: "executor", Role: identity.Executor, Zone: zone})
-	return packclient.New(transport.NewClient(self, identity.Storage), source, zone)
+	return packclient.New(c.NewHTTPClient(zone), source, zone)
+}
+
+// NewHTTPClient returns an HTTP client with the identity of a new executor in zone.
+func (c *Cluster) NewHTTPClient(zone string) *http.Client {
+	return transport.NewClient(c.issueIdentity(identity.Subject{Name: "executor", Role: identity.Executor, Zone: zone}), identity.Storage)
 }
 
 // GetMembership returns the current membership.
