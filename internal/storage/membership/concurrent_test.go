@@ -85,3 +85,17 @@ func TestJoinThatTheZoneRuleBlocksCanBeBalancedOrUndone(t *testing.T) {
 		return err == nil && progress.GetWaitingFor() == ""
 	}, time.Minute, 10*time.Millisecond)
 }
+
+// An override leaves this membership if it declares every staying member lost.
+func TestJoinIsAcceptedIfEveryMemberIsLeaving(t *testing.T) {
+	for _, nodeCount := range []int{1, 2} {
+		group := &checkedGroup{Cluster: packtest.Start(t, nodeCount, packstore.Config{}), t: t}
+		for _, node := range group.Nodes {
+			require.NoError(t, group.MarkLeaving(t.Context(), node.ID))
+		}
+		_, member := group.StartNode()
+		_, err := membership.New(group, group.Nodes[0].Store).AddMember(t.Context(), &pb.AddMemberRequest{Member: member})
+		require.NoError(t, err)
+		require.Len(t, group.GetMembership().GetMembers(), nodeCount+1)
+	}
+}

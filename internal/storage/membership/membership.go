@@ -250,10 +250,13 @@ func (c *Controller) AddMember(ctx context.Context, request *pb.AddMemberRequest
 	switch existing := redundancy.FindMember(membership, added.Id); {
 	case existing == nil:
 		err = c.group.CheckRunning(ctx, added)
-		if err == nil {
+		// After an override, every member may be leaving. No removal can then finish without this join,
+		// and readMembership has shown that a majority is running.
+		hasStayingMember := slices.ContainsFunc(membership.GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != leaving })
+		if err == nil && hasStayingMember {
 			err = c.checkJoinIsNext(ctx, membership)
 		}
-		if err == nil {
+		if err == nil && hasStayingMember {
 			err = c.checkRunning(ctx, &pb.Membership{Members: append(slices.Clone(membership.GetMembers()), added)})
 		}
 		if err == nil {
