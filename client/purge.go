@@ -16,7 +16,7 @@ type PurgeResult struct {
 
 // ContentHolder may still hold content that only purged generations had.
 type ContentHolder struct {
-	// Kind is "fork", "storage" or "executor".
+	// Kind is "fork", "checkpoint", "storage" or "executor".
 	Kind string `json:"kind"`
 	Name string `json:"name"`
 }

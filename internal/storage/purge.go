@@ -67,6 +67,7 @@ func (s *service) ListContentHolders(ctx context.Context, request *pb.ListConten
 		}
 	}
 	addHolders("fork", holders.Forks...)
+	addHolders("checkpoint", holders.Checkpoints...)
 	for index, member := range members {
 		if statuses[index].GetErasedIndex() < holders.StorageIndex {
 			addHolders("storage", member.GetName())

@@ -138,7 +138,7 @@ func (x *PurgeResponse) GetRemaining() []*ContentHolder {
 // Someone who may still hold content that only purged generations had.
 type ContentHolder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "fork", "storage" or "executor".
+	// "fork", "checkpoint", "storage" or "executor".
 	Kind          string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -1,6 +1,9 @@
 package purge
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,4 +48,25 @@ func TestPurgeListsACommitToForkFromAMissingBase(t *testing.T) {
 	mount := f.Mount(f.Executors[0], "ws", client.MountOptions{})
 	f.DeclareLost()
 	f.requireForkIsListed(mount)
+}
+
+func TestPurgeOfACommitToForkErasesItsUploadsToTheSource(t *testing.T) {
+	f := startFixture(t, testcluster.Config{StorageCount: 1})
+	marker, content := f.newSecret()
+	f.Create("ws", "")
+	mount := f.Mount(f.Executors[0], "ws", client.MountOptions{})
+	f.commitFiles(f.Executors[0], "ws", "", map[string]string{"shared": "1"})
+	f.writeFiles(mount.Path, map[string]string{"a-secret": content + f.newRandomText(600_000), "shared": "2"})
+	for index := range 3000 { // The commit needs a stage.
+		require.NoError(t, os.WriteFile(filepath.Join(mount.Path, fmt.Sprint("file-", index)), fmt.Append(nil, index), 0o600))
+	}
+	_, err := f.api.Commit(t.Context(), mount.Path, client.CommitOptions{})
+	require.ErrorContains(t, err, "shared")
+	_, err = f.api.Commit(t.Context(), mount.Path, client.CommitOptions{ToFork: "fork"})
+	require.NoError(t, err)
+	f.unmount(f.Executors[0], mount)
+	f.runPurge("delete", "fork", "--purge")
+	f.waitForRemaining(nil, "delete", "fork", "--purge")
+	require.Empty(t, findMarkers(t, f.Storage, marker))
+	f.requireFiles(f.Executors[0], "ws", map[string]string{"shared": "1"})
 }

@@ -119,7 +119,7 @@ func (l *CommitState) publishDifference(
 			}
 		}
 	}
-	newID := id.New[id.Workspace]
+	newID := func() id.Workspace { return id.NewWithUploadSource(l.workspaceID) }
 	if l.base.Tree().Len() == 0 && len(l.saved)+l.savedTree.Len() > 0 { // Storage records no empty parent, but the fork has what the mount committed.
 		newID = l.newIDWithOrigin
 	}

@@ -32,3 +32,19 @@ func ParseOrigin(fork Workspace) (sourceHash, generation uint64) {
 	origin := binary.BigEndian.Uint64(fork[originOffset:])
 	return origin &^ maxOriginGeneration, origin & maxOriginGeneration
 }
+
+// NewWithUploadSource returns a new ID for a commit to a fork from a mount of source, if it needs no origin.
+// The ID has the complement of the source's hash, so a purge of source does not list the fork because of it.
+func NewWithUploadSource(source Workspace) Workspace {
+	fork := New[Workspace]()
+	_, randomBits := ParseOrigin(fork)
+	binary.BigEndian.PutUint64(fork[originOffset:], ^(HashOrigin(source[:]) | randomBits))
+	return fork
+}
+
+// HasUploadSource reports whether NewWithOrigin or NewWithUploadSource returned fork for sourceID.
+func HasUploadSource(fork Workspace, sourceID []byte) bool {
+	actual, _ := ParseOrigin(fork)
+	expected := HashOrigin(sourceID)
+	return actual == expected || actual == ^(expected|maxOriginGeneration)
+}

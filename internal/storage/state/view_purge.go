@@ -28,7 +28,8 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 	}
 	if deletedID != nil {
 		if expired, _ := v.findExpiredWorkspace(deletedID); expired != nil {
-			return &pb.PurgePlan{WorkspaceId: deletedID, Operation: v.newPurgeOperation(expired, before, v.listCopies(expired, before))}, nil
+			operation, err := v.planPurgeStart(expired, before)
+			return &pb.PurgePlan{WorkspaceId: deletedID, Operation: operation}, err
 		}
 		if workspace = v.getWorkspace(deletedID); workspace.GetStatus() != statusDeleted {
 			return &pb.PurgePlan{WorkspaceId: deletedID}, nil
@@ -53,8 +54,33 @@ func (v *View) PlanPurge(request *pb.PurgeRequest) (_ *pb.PurgePlan, err error) 
 		}
 		plan.GenerationCount++
 	}
-	plan.Operation = v.newPurgeOperation(workspace, before, v.listCopies(workspace, before))
-	return plan, nil
+	plan.Operation, err = v.planPurgeStart(workspace, before)
+	return plan, err
+}
+
+// planPurgeStart fails as busy if a checkpoint pins a copy that expired before the purge, because the release of that pin may start no erasure.
+func (v *View) planPurgeStart(workspace *pb.WorkspaceRecord, before uint64) (*pb.PurgeWorkspace, error) {
+	isOfPurged := v.listCopies(workspace, before)
+	for _, copyID := range slices.Sorted(maps.Keys(isOfPurged)) {
+		copied := v.getWorkspace([]byte(copyID))
+		if !isOfPurged[copyID] || copied.Status != statusHidden || copied.PurgedBefore == allGenerations {
+			continue
+		}
+		if checkpointID := v.findCheckpointBefore(copied.Id, allGenerations); checkpointID != nil {
+			return nil, apierror.New(apierror.Busy, "checkpoint %x holds expired fork %q of workspace %q: delete it first", checkpointID, copied.Name, workspace.Name)
+		}
+	}
+	v.addUploadSource(id.Workspace(workspace.Id), isOfPurged)
+	return v.newPurgeOperation(workspace, before, isOfPurged), nil
+}
+
+// addUploadSource adds the workspace whose mount was committed as forkID. Its aborted stages and pending uploads may have that fork's content.
+func (v *View) addUploadSource(forkID id.Workspace, isOfPurged map[string]bool) {
+	for sourceID := range v.scan(makeKey(tableWorkspace), nil) {
+		if id.HasUploadSource(forkID, sourceID) && !isOfPurged[string(sourceID)] && len(isOfPurged) < MaxListLength {
+			isOfPurged[string(sourceID)] = false
+		}
+	}
 }
 
 // newPurgeOperation takes the copies in the form of listCopies, and may add to them.
@@ -199,6 +225,8 @@ func (v *View) listPackSharers(workspaceID []byte) map[string]bool {
 // ContentHolders is what the state says about who may still hold purged content.
 type ContentHolders struct {
 	Forks, Executors []string
+	// Checkpoints has the IDs of the checkpoints that pin a hidden fork.
+	Checkpoints []string
 	// StorageIndex is the finish_index that a storage node must have erased. No node has while a purge is pending.
 	StorageIndex uint64
 }
@@ -237,15 +265,20 @@ func (v *View) ListContentHolders(workspaceID []byte) (holders ContentHolders, e
 			holders.Executors = append(holders.Executors, string(name))
 		}
 	}
-	holders.Forks = v.listHoldingForks(main)
+	holders.Forks, holders.Checkpoints = v.listHoldingForks(main)
 	return holders, nil
 }
 
 // listHoldingForks leaves out hidden workspaces, because the forks that keep them have their bases too.
-func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
+// A checkpoint has no bases, so checkpointIDs has the checkpoints of those workspaces.
+func (v *View) listHoldingForks(record *pb.PurgeRecord) (names, checkpointIDs []string) {
 	addName := func(workspace *pb.WorkspaceRecord) {
 		if workspace.Status != statusHidden {
 			names = append(names, cmp.Or(workspace.Name, id.Workspace(workspace.Id).String()))
+			return
+		}
+		for checkpointID := range v.scan(makeKey(tableCheckpoint, workspace.Id), nil) {
+			checkpointIDs = append(checkpointIDs, id.Workspace(checkpointID).String())
 		}
 	}
 	// heldBefore has the workspaces whose generations below a number have the content, and are bases.
@@ -260,7 +293,7 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 	}
 	for forkID := range v.listHoldingCopies(record) {
 		if fork := v.getWorkspace([]byte(forkID)); fork != nil {
-			if heldBefore[forkID] = allGenerations; fork.PurgedBefore != allGenerations {
+			if heldBefore[forkID] = allGenerations; fork.PurgedBefore != allGenerations || fork.Status == statusHidden {
 				addName(fork)
 			}
 		}
@@ -283,7 +316,8 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	slices.Sort(checkpointIDs)
+	return slices.Compact(names), slices.Compact(checkpointIDs)
 }
 
 // listHoldingCopies returns the set of the IDs of the copies of a purged generation, which may be erased.

@@ -19,7 +19,7 @@ class Usage:
 
 @dataclass(frozen=True)
 class ContentHolder:
-    """A fork, storage node or executor that may still hold content that only purged generations had."""
+    """A fork, checkpoint, storage node or executor that may hold content that only purged generations had."""
 
     kind: str
     name: str
