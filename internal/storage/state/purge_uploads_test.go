@@ -3,6 +3,7 @@ package state_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +67,17 @@ func TestPurgeOfAnEarlierForkLeavesTheAbortedStageOfItsSource(t *testing.T) {
 	})
 	finishPurge(t, c, "w", 1)
 	require.False(t, isSecretStored(t, c))
+}
+
+// The purge of the fork creates the source's pruned PurgeRecord again, without its copies.
+func TestPurgeOfAForkKeepsTheHoldersOfItsSource(t *testing.T) {
+	c := statetest.NewAtVersion1(t)
+	sourceID := id.Workspace(createWithSecret(c, "w"))
+	c.Fork("w", 2, "holder")
+	c.RaiseFormatVersion()
+	require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", 3).Forks)
+	c.Advance(60 * 24 * time.Hour)
+	importSecret(c, "fork", id.NewWithUploadSource(sourceID))
+	finishPurge(t, c, "fork", 0)
+	require.Equal(t, []string{"holder"}, finishPurge(t, c, "w", 3).Forks)
 }

@@ -324,7 +324,7 @@ func (v *View) listHoldingForks(record *pb.PurgeRecord) (names, checkpointIDs []
 // Every generation of a copy may have the content, whatever its own purged_before is.
 // record.Copies lacks the forks that have copied a holder since the purge was planned.
 func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
-	forks, _ := v.readCopyGraph(record.WorkspaceId)
+	forks, workspaces := v.readCopyGraph(record.WorkspaceId)
 	var pendingIDs [][]byte
 	addForks := func(workspaceID []byte, before uint64) {
 		for _, fork := range forks[string(workspaceID)] {
@@ -337,6 +337,11 @@ func (v *View) listHoldingCopies(record *pb.PurgeRecord) map[string]bool {
 	for _, copied := range record.Copies {
 		if copied.IsOfPurgedGeneration && !v.isPurgedVersion1Source(copied.WorkspaceId, record) {
 			pendingIDs = append(pendingIDs, copied.WorkspaceId)
+		}
+	}
+	for _, fork := range workspaces { // The purge of another workspace creates a pruned record again, without its copies.
+		if containsID(fork.PurgedSourceIds, record.WorkspaceId) && !v.isPurgedVersion1Source(fork.Id, record) {
+			pendingIDs = append(pendingIDs, fork.Id)
 		}
 	}
 	isHolder := map[string]bool{}
