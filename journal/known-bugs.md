@@ -165,6 +165,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The state equals that of an import. Listing every import of an equal file would list the documented `export` copy forever.
 - **Test:** `TestPurgeOmitsAnEarlierCommitToForkThatSharesNoPack` and `TestPurgeOmitsACommitToForkOfAnErasedFork` in `internal/storage/state`, as expected failures.
 
+### [The purge of an earlier release's `commit --to-fork` leaves its uploads to the source](bugs/purge-of-a-fork-leaves-source-uploads.md)
+
+- **Trigger:** A large commit conflicts, or a large file is uploaded early. An earlier release's executor then runs `commit --to-fork`. The fork's purge has an empty `remaining`, and storage has the content.
+- **Cause:** The uploads belong to the source, which the fork's ID does not name (Q4, Q5).
+- **Why no fix:** Storage has no record that tells such a fork from another workspace.
+- **Test:** `TestPurgeOfAnEarlierForkLeavesTheAbortedStageOfItsSource` in `internal/storage/state`, as an expected failure.
+
 ### [A purge omits a fork that has the content](bugs/purge-omitted-holders.md)
 
 - **Trigger:** Release 1e12859 made the fork from a workspace of small files, the fork's generation 1 was collected, and it has none of the source's files unchanged. With unchanged files, a second purge omits it if the first ran at format version 2 and that purge's record has expired.
@@ -409,6 +416,20 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** Earlier releases record a clean reboot and a power loss alike. It came with [the stricter check](bugs/torn-uncommitted-edit-is-committed.md).
 - **Suggested fix:** None: accepting those files would also commit torn ones.
 - **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
+
+### [After `declare-lost`, uploads fail until a node is added](bugs/leaving-survivor-accepts-no-pack.md)
+
+- **Trigger:** Every survivor was being removed. Uploads exit 75.
+- **Cause:** `acceptShards` counts no shard on those members.
+- **Why no fix:** It needs a new format version.
+- **Test:** `TestPackIsRefusedWhileTheOnlyMemberIsLeaving` in `internal/storage/state`, as an expected failure.
+
+### [The zone rule refuses the removal of a dead voter](bugs/zone-rule-refuses-a-dead-voters-removal.md)
+
+- **Trigger:** One zone would hold a majority of the staying members, as when one of three nodes in three zones is leaving and another dies. `cluster remove` exits 1.
+- **Cause:** `applyChange` has no input for liveness (N23).
+- **Why no fix:** It needs a new format version.
+- **Test:** `TestZoneRuleRefusesASecondRemoval` in `internal/storage/consensus/replica`, as an expected failure.
 
 ### [An executor does not start while its device server is paused](bugs/paused-device-server-blocks-a-restart.md)
 
