@@ -116,6 +116,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
 - **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` in `test/writeback`, as expected failures.
 
+### [`rebase --theirs` keeps a checkpointed Git branch that upstream deleted](bugs/theirs-keeps-a-checkpointed-git-branch.md)
+
+- **Trigger:** One mount commits a checkpointed change of a Git directory, such as a new branch, and a later commit or a `restore` undoes it. The rebase of another mount of that checkpoint conflicts, and `--theirs` keeps the change.
+- **Cause:** A Git directory is merged by content, in which only the mount has changed the ref (CP5, X24).
+- **Why no fix:** Dropping its paths like other files would remove objects that the mount's later commits need, and G4 forbids dropping a ref that only one side has. A merge of refs by history was not tried.
+- **Test:** `TestTheirsKeepsACheckpointedGitBranch` in `test/writeback`, as an expected failure.
+
 ### [A recreated directory accepts a stale addition](bugs/recreated-directory-accepts-a-stale-addition.md)
 
 - **Trigger:** One commit deletes `job/`, and a later one creates it again: from another mount, after a rebase, or from the mount that first created it. A mount that has the old directory adds `job/result`, and its commit exits 0.
@@ -449,6 +456,7 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
+- A rebase [does not report the commit of a stashed change](bugs/rebase-hides-the-commit-of-a-stashed-change.md) of a regenerable path, in a Git directory, or of a checkpoint that the executor has forgotten.
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
 - After the loss of [a commit from before a rebase](bugs/rebased-lost-commit-is-reported-saved.md), every path that differs in the head conflicts.
 - `mounts` and `unmount --discard` [describe a lost commit's unreported result](bugs/repeat-reported-a-lost-commit.md) until the next commit or rebase.

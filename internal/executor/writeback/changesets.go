@@ -31,6 +31,10 @@ import (
 
 const (
 	reasonCommittedCopy = "another mount has committed this change from the same checkpoint"
+	reasonPossibleCopy  = "another mount may have committed this change from the same checkpoint, but that history was collected: " +
+		"if none did, keep it with --ours; --theirs drops a change of a path that the head has unchanged only if it names that path"
+	reasonStashedCopy = "this mount has undone or stashed a checkpointed change of the path, which another mount of the same checkpoint may have committed: " +
+		"choose a side, and do not apply the change again after --theirs"
 	// maxChangeSets bounds the change sets of one commit.
 	maxChangeSets = 4096
 )
@@ -114,7 +118,12 @@ func (l *CommitState) recoverChangeSets(ctx context.Context, changes changeList)
 	return err
 }
 
-// addChangeSet gives a change set to each change that has none. Directories need none: creating or deleting one twice doubles nothing.
+// needsChangeSet reports whether c adds, edits or removes a file or link. Creating or deleting a directory twice doubles nothing.
+func (c change) needsChangeSet() bool {
+	return c.before.Exists() && c.before.Kind != manifest.Directory || c.after.Exists() && c.after.Kind != manifest.Directory
+}
+
+// addChangeSet gives a change set to each change that needs one and has none.
 func (l *CommitState) addChangeSet(ctx context.Context, savedPaths map[string]*pb.SavedPath, changes changeList) error {
 	if err := l.recoverChangeSets(ctx, changes); err != nil {
 		return err
@@ -128,7 +137,7 @@ func (l *CommitState) addChangeSet(ctx context.Context, savedPaths map[string]*p
 	hasNewMember := false
 	for c := range changes.all() {
 		saved, file := l.saved[c.after.Path], l.describeNewFile(c)
-		if !c.isDirectory() && (saved.changeSetID == "" || file != nil && !proto.Equal(l.checkpointedFiles[c.after.Path], file)) {
+		if c.needsChangeSet() && (saved.changeSetID == "" || file != nil && !proto.Equal(l.checkpointedFiles[c.after.Path], file)) {
 			members[c.after.Path] = changeSetMember{cmp.Or(saved.changeSetID, string(changeSetID)), file}
 			hasNewMember = hasNewMember || saved.changeSetID == ""
 		}
@@ -175,51 +184,93 @@ func (l *CommitState) KeepChangeSets(previous *CommitState, plan *RebasePlan) er
 // checkCommittedCopies returns a conflict if another mount has committed one of changes that isDecided does not accept.
 // It covers every generation that existed when it was called.
 func (l *CommitState) checkCommittedCopies(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
-	if err := l.checkChangeSets(ctx, changes, isDecided, func(path string) []byte { return []byte(l.saved[path].changeSetID) }); err != nil {
+	committed := map[string]*pb.Conflict{}
+	if err := l.addCommittedCopies(ctx, committed, changes); err != nil {
 		return err
 	}
-	if err := l.checkFormerPaths(ctx, changes, isDecided); err != nil {
+	return l.explainCommittedChanges(listUndecidedConflicts(committed, isDecided), reasonCommittedCopy)
+}
+
+// addCommittedCopies adds to committed, by path, a conflict for each of changes that another mount has committed.
+func (l *CommitState) addCommittedCopies(ctx context.Context, committed map[string]*pb.Conflict, changes changeList) error {
+	var copies []*pb.CheckpointedChange
+	for _, listed := range changes {
+		if changeSetID := l.saved[listed.GetPath()].changeSetID; changeSetID != "" {
+			copies = append(copies, l.newCheckpointedChange(listed.GetPath(), []byte(changeSetID)))
+		}
+	}
+	if err := l.queryCommittedCopies(ctx, committed, copies); err != nil {
+		return err
+	}
+	if err := l.checkFormerPaths(ctx, committed, changes); err != nil {
 		return err
 	}
 	for _, changeSetID := range l.state.GetForgottenChangeSetIds() {
-		if err := l.checkChangeSets(ctx, changes, isDecided, func(path string) []byte {
-			if l.savedTree.Get(path).Kind == manifest.Directory {
-				return nil
+		copies = nil
+		for c := range changes.all() {
+			if c.needsChangeSet() && committed[c.after.Path] == nil {
+				copies = append(copies, l.newCheckpointedChange(c.after.Path, changeSetID))
 			}
-			return changeSetID
-		}); err != nil {
+		}
+		if err := l.queryCommittedCopies(ctx, committed, copies); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkChangeSets is checkCommittedCopies for one change set of each path. getChangeSetID is empty for a path without one.
-func (l *CommitState) checkChangeSets(
-	ctx context.Context, changes changeList, isDecided func(path string) bool, getChangeSetID func(path string) []byte,
-) error {
-	var copies []*pb.CheckpointedChange
+// addStashedCopies is addCommittedCopies for the paths that have a change set and no change, except the former paths of changes.
+// A rebase advances their base, after which storage no longer reports the other mount's commit.
+func (l *CommitState) addStashedCopies(ctx context.Context, committed map[string]*pb.Conflict, changes changeList) error {
+	isFormerPath := map[string]bool{}
 	for _, listed := range changes {
-		path := listed.GetPath()
-		if changeSetID := getChangeSetID(path); len(changeSetID) > 0 && !isDecided(path) {
-			copies = append(copies, &pb.CheckpointedChange{Path: []byte(path), ChangeSetId: changeSetID, BaseGeneration: l.getChangeSetBase(path)})
+		for _, formerPath := range l.checkpointedFiles[listed.GetPath()].GetFormerPaths() {
+			isFormerPath[string(formerPath)] = true
 		}
 	}
-	conflicts, err := l.findCommittedCopies(ctx, copies)
-	return cmp.Or(err, l.explainCommittedChanges(conflicts, reasonCommittedCopy))
+	var copies []*pb.CheckpointedChange
+	for path, saved := range l.saved {
+		if saved.changeSetID == "" || isFormerPath[path] {
+			continue
+		}
+		if _, isChanged := changes.find(path); !isChanged {
+			copies = append(copies, l.newCheckpointedChange(path, []byte(saved.changeSetID)))
+		}
+	}
+	return l.queryCommittedCopies(ctx, committed, copies)
 }
 
-// findCommittedCopies returns the conflicts of the first page of copies that has any.
-func (l *CommitState) findCommittedCopies(ctx context.Context, copies []*pb.CheckpointedChange) ([]*pb.Conflict, error) {
+func (l *CommitState) newCheckpointedChange(path string, changeSetID []byte) *pb.CheckpointedChange {
+	return &pb.CheckpointedChange{Path: []byte(path), ChangeSetId: changeSetID, BaseGeneration: l.getChangeSetBase(path)}
+}
+
+// queryCommittedCopies adds to committed, by path, the conflicts that storage reports for copies.
+func (l *CommitState) queryCommittedCopies(ctx context.Context, committed map[string]*pb.Conflict, copies []*pb.CheckpointedChange) error {
 	for page := range slices.Chunk(copies, manifest.MaxBatchChanges) {
 		request := &pb.FindCommittedChangesRequest{WorkspaceId: l.workspaceID.Bytes(), Changes: page}
 		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, request)
-		if err != nil || len(response.GetConflicts()) > 0 {
-			return response.GetConflicts(), err
+		if err != nil {
+			return err
+		}
+		for _, conflict := range response.GetConflicts() {
+			committed[string(conflict.GetPath())] = conflict
 		}
 	}
-	return nil, nil
+	return nil
 }
+
+// listUndecidedConflicts returns, in path order, the first manifest.MaxBatchChanges conflicts of committed whose path isDecided does not accept.
+func listUndecidedConflicts(committed map[string]*pb.Conflict, isDecided func(path string) bool) (conflicts []*pb.Conflict) {
+	for _, path := range sortKeys(committed) {
+		if len(conflicts) < manifest.MaxBatchChanges && !isDecided(path) {
+			conflicts = append(conflicts, committed[path])
+		}
+	}
+	return conflicts
+}
+
+// isHistoryCollected reports whether the generation of conflict was collected, so that storage could only presume the conflict.
+func isHistoryCollected(conflict *pb.Conflict) bool { return conflict.GetAuthor() == "" }
 
 // explainCommittedChanges returns the error for conflicts that all have reason, or nil if there are none.
 func (l *CommitState) explainCommittedChanges(conflicts []*pb.Conflict, reason string) error {
@@ -229,6 +280,9 @@ func (l *CommitState) explainCommittedChanges(conflicts []*pb.Conflict, reason s
 	reasons := map[string]string{}
 	for _, conflict := range conflicts {
 		reasons[string(conflict.GetPath())] = reason
+		if reason == reasonCommittedCopy && isHistoryCollected(conflict) {
+			reasons[string(conflict.GetPath())] = reasonPossibleCopy
+		}
 	}
 	return l.newConflictError(conflicts, reasons, "")
 }

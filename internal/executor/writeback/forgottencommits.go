@@ -19,32 +19,36 @@ const (
 )
 
 // checkForgottenCommits returns a conflict if the mount has committed a file of changes that isDecided does not accept, and l lacks that commit.
+// Otherwise it returns the decided conflicts by path.
 // Storage refuses every commit of such a mount, so only a rebase needs this. It follows recoverChangeSets, which has learned the format version.
-func (l *CommitState) checkForgottenCommits(ctx context.Context, changes changeList, isDecided func(path string) bool, reason string) error {
+func (l *CommitState) checkForgottenCommits(
+	ctx context.Context, changes changeList, isDecided func(path string) bool, reason string,
+) (map[string]*pb.Conflict, error) {
+	committed := map[string]*pb.Conflict{}
 	if !l.mayLackCommits || !l.storage.IsActive(format.StateVersion2) {
-		return nil
+		return committed, nil
 	}
-	var undecided []*pb.CheckpointedChange
+	var candidates []*pb.CheckpointedChange
 	for c := range changes.all() {
-		if path := c.after.Path; !c.isDirectory() && !isDecided(path) {
-			undecided = append(undecided, &pb.CheckpointedChange{Path: []byte(path), BaseGeneration: uint64(l.getBaseGeneration(path))})
+		if path := c.after.Path; c.needsChangeSet() {
+			candidates = append(candidates, &pb.CheckpointedChange{Path: []byte(path), BaseGeneration: uint64(l.getBaseGeneration(path))})
 		}
 	}
-	for page := range slices.Chunk(undecided, manifest.MaxBatchChanges) {
+	for page := range slices.Chunk(candidates, manifest.MaxBatchChanges) {
 		response, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.FindCommittedChanges, &pb.FindCommittedChangesRequest{
 			WorkspaceId: l.workspaceID.Bytes(), Changes: page, MountId: l.mountID.Bytes(), LastGeneration: max(l.state.GetLastGeneration(), l.record.GetGeneration()),
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if l.mayLackCommits = response.GetHasLaterCommit(); !l.mayLackCommits {
-			return nil
+			break
 		}
-		if err := l.explainCommittedChanges(response.GetConflicts(), reason); err != nil {
-			return err
+		for _, conflict := range response.GetConflicts() {
+			committed[string(conflict.GetPath())] = conflict
 		}
 	}
-	return nil
+	return committed, l.explainCommittedChanges(listUndecidedConflicts(committed, isDecided), reason)
 }
 
 // checkUndoneCommits returns a conflict for a path that a forgotten commit has changed, and that is not among changes.
@@ -56,10 +60,11 @@ func (l *CommitState) checkUndoneCommits(ctx context.Context, changes changeList
 	if _, err := l.storage.QueryActive(ctx, format.StateVersion2); err != nil {
 		return err
 	}
-	return l.checkForgottenCommits(ctx, listContentChanges(l.savedTree, head), func(path string) bool {
+	_, err := l.checkForgottenCommits(ctx, listContentChanges(l.savedTree, head), func(path string) bool {
 		_, isChanged := changes.find(path)
 		return isChanged || takesHead(path)
 	}, reasonUndoneCommit)
+	return err
 }
 
 // CheckNoForgottenCommit fails if the mount has made a commit that l lacks. It asks storage once after a restart.

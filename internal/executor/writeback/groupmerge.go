@@ -2,28 +2,31 @@ package writeback
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/pathrules"
 	"github.com/quillfern/snapws/internal/format/manifest"
+	"github.com/quillfern/snapws/proto/pb"
 )
 
 // groupMerger is the part of a rebase that resolves groups of paths as a whole.
 type groupMerger struct {
 	*merger
 	classifier *classifier
-	// isDecided has the changed paths of the groups that both sides changed.
+	// isDecided has the changed paths of the groups that both sides changed, and those that dropCommittedChange dropped.
 	isDecided map[string]bool
 }
 
-// mergeGroups resolves each replaced directory and atomic group that both sides changed, and returns the other changes.
-func (m *merger) mergeGroups(ctx context.Context, changes changeList, replacedHere []string) (changeList, error) {
+// mergeGroups resolves each replaced directory and atomic group that both sides changed, and the conflicts of committed. It returns the other changes.
+func (m *merger) mergeGroups(ctx context.Context, changes changeList, replacedHere []string, committed map[string]*pb.Conflict) (changeList, error) {
 	replacedDirectories, err := m.listContendedReplacements(ctx, changes, replacedHere)
 	if err != nil {
 		return nil, err
 	}
 	g := groupMerger{merger: m, classifier: newClassifier(ctx, m.rules, m.capture, m.capture.Tree, m.savedTree, m.head), isDecided: map[string]bool{}}
+	requestedChoices := maps.Clone(m.choices) // mergeGroup adds the roots of groups.
 	for _, directory := range replacedDirectories {
 		if err := g.mergeGroup(ctx, pathrules.NewSubtreeGroup(directory), reasonReplaced); err != nil {
 			return nil, err
@@ -39,6 +42,9 @@ func (m *merger) mergeGroups(ctx context.Context, changes changeList, replacedHe
 		}
 	}
 	if err := g.mergeRevertedReplays(ctx, changes); err != nil {
+		return nil, err
+	}
+	if err := g.mergeCommittedChanges(ctx, changes, committed, requestedChoices); err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(slices.Clone(changes), func(listed listedChange) bool { return g.isDecided[listed.GetPath()] }), g.classifier.readErr

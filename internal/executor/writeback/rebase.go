@@ -74,17 +74,24 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	isDecided := func(path string) bool { return m.getChoice(path) != neither }
-	if err := l.checkForgottenCommits(ctx, changes, isDecided, reasonForgottenCommit); err != nil {
+	committed, err := l.checkForgottenCommits(ctx, changes, isDecided, reasonForgottenCommit)
+	if err != nil {
 		return nil, err
 	}
 	if err := l.checkUndoneCommits(ctx, changes, head.Tree(), func(path string) bool { return m.getChoice(path) == theirs }); err != nil {
 		return nil, err
 	}
-	if err := l.checkCommittedCopies(ctx, changes, isDecided); err != nil {
+	if err := l.addCommittedCopies(ctx, committed, changes); err != nil {
+		return nil, err
+	}
+	if err := l.explainCommittedChanges(listUndecidedConflicts(committed, isDecided), reasonCommittedCopy); err != nil {
+		return nil, err
+	}
+	if err := l.addStashedCopies(ctx, committed, changes); err != nil {
 		return nil, err
 	}
 	ownChanges, replacedDirectories := changes, l.findReplacedDirectories(capture, changes)
-	if changes, err = m.mergeGroups(ctx, changes, replacedDirectories); err != nil {
+	if changes, err = m.mergeGroups(ctx, changes, replacedDirectories, committed); err != nil {
 		return nil, err
 	}
 	for change := range changes.all() {

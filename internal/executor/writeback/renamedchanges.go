@@ -2,7 +2,6 @@ package writeback
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -155,37 +154,33 @@ func (l *CommitState) followRenamedChanges(ctx context.Context, capture *snapsho
 	return l.storeChangeSets(l.state, savedPaths, members)
 }
 
-// checkFormerPaths is checkCommittedCopies for the paths from which the files of changes were renamed. A conflict names the current path.
-func (l *CommitState) checkFormerPaths(ctx context.Context, changes changeList, isDecided func(path string) bool) error {
+// checkFormerPaths is addCommittedCopies for the paths from which the files of changes were renamed. A conflict names the current path.
+func (l *CommitState) checkFormerPaths(ctx context.Context, committed map[string]*pb.Conflict, changes changeList) error {
 	var copies []*pb.CheckpointedChange
 	targetPaths := map[string][]string{}
 	for _, listed := range changes {
 		path := listed.GetPath()
 		for _, formerPath := range l.checkpointedFiles[path].GetFormerPaths() {
 			// A commit of formerPath by this mount clears its change set.
-			if former := string(formerPath); l.saved[former].changeSetID != "" && !isDecided(path) {
+			if former := string(formerPath); l.saved[former].changeSetID != "" {
 				if targetPaths[former] == nil {
-					copies = append(copies, &pb.CheckpointedChange{
-						Path: formerPath, ChangeSetId: []byte(l.saved[former].changeSetID), BaseGeneration: l.getChangeSetBase(former),
-					})
+					copies = append(copies, l.newCheckpointedChange(former, []byte(l.saved[former].changeSetID)))
 				}
 				targetPaths[former] = append(targetPaths[former], path)
 			}
 		}
 	}
-	formerConflicts, err := l.findCommittedCopies(ctx, copies)
-	conflictsByPath := map[string]*pb.Conflict{}
-	for _, conflict := range formerConflicts {
-		for _, path := range targetPaths[string(conflict.GetPath())] {
-			conflictsByPath[path] = proto.CloneOf(conflict)
-			conflictsByPath[path].Path = []byte(path)
+	formerConflicts := map[string]*pb.Conflict{}
+	err := l.queryCommittedCopies(ctx, formerConflicts, copies)
+	for _, former := range sortKeys(formerConflicts) {
+		for _, path := range targetPaths[former] {
+			if committed[path] == nil {
+				committed[path] = proto.CloneOf(formerConflicts[former])
+				committed[path].Path = []byte(path)
+			}
 		}
 	}
-	var conflicts []*pb.Conflict
-	for _, path := range sortKeys(conflictsByPath) {
-		conflicts = append(conflicts, conflictsByPath[path])
-	}
-	return cmp.Or(err, l.explainCommittedChanges(conflicts, reasonCommittedCopy))
+	return err
 }
 
 // getChangeSetBase returns the generation after which a commit of the change set of path is another mount's.

@@ -63,20 +63,27 @@ func (c *commit) checkRevertedReplays(ctx context.Context, undonePaths []string)
 // mergeRevertedReplays applies --ours and --theirs to the reverted replays, and to their atomic groups.
 func (g groupMerger) mergeRevertedReplays(ctx context.Context, changes changeList) error {
 	for _, path := range g.listRevertedReplays(g.capture, g.listUndonePaths(g.capture, changes)) {
-		entry := g.capture.Tree.Get(path)
-		if entry.HasSameContent(g.head.Get(path)) {
+		if g.capture.Tree.Get(path).HasSameContent(g.head.Get(path)) {
 			continue
 		}
-		if group := g.classifier.Classify(path).Group; group != nil && !g.isDecided[path] {
-			if err := g.mergeGroup(ctx, group, reasonAtomic); err != nil {
-				return err
-			}
+		if err := g.mergeUndoneChange(ctx, path, reasonRevertedReplay); err != nil {
+			return err
 		}
-		if choice := g.getChoice(path); choice == neither {
-			g.unresolved[path] = reasonRevertedReplay
-		} else if choice == ours && !g.isDecided[path] {
-			g.entries[path] = entry
+	}
+	return nil
+}
+
+// mergeUndoneChange applies --ours and --theirs to a conflicting path that has no change, and to its atomic group.
+func (g groupMerger) mergeUndoneChange(ctx context.Context, path, reason string) error {
+	if group := g.classifier.Classify(path).Group; group != nil && !g.isDecided[path] {
+		if err := g.mergeGroup(ctx, group, reasonAtomic); err != nil {
+			return err
 		}
+	}
+	if choice := g.getChoice(path); choice == neither {
+		g.unresolved[path] = reason
+	} else if choice == ours && !g.isDecided[path] {
+		g.entries[path] = g.capture.Tree.Get(path)
 	}
 	return nil
 }

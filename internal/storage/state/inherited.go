@@ -126,7 +126,8 @@ func (m *marker) markChangeSets() {
 }
 
 // FindCommittedChanges returns the changes whose path a later commit of their change set has changed.
-// If collection has removed the evidence, every path that has changed since its base counts.
+// If collection has removed the evidence, every path that has changed since its base counts. So does a path
+// without a row, if two collected generations can have added and deleted it. Its conflict names the last collected one.
 func (v *View) FindCommittedChanges(request *pb.FindCommittedChangesRequest) (_ *pb.FindCommittedChangesResponse, err error) {
 	defer catchFailure(&err)
 	workspace, err := v.findWorkspaceByID(request.GetWorkspaceId())
@@ -154,6 +155,8 @@ func (v *View) FindCommittedChanges(request *pb.FindCommittedChangesRequest) (_ 
 		generation := rows.findVersion(string(change.Path), workspace.Head).getContentGeneration()
 		if generation > change.BaseGeneration && change.BaseGeneration >= oldestGeneration {
 			generation = rows.findCommitOfChange(change)
+		} else if generation == 0 && change.BaseGeneration+2 < oldestGeneration {
+			generation = oldestGeneration - 1
 		}
 		if generation > change.BaseGeneration {
 			author, labels := authors.describeGeneration(generation)
