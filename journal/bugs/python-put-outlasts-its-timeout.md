@@ -7,4 +7,5 @@
 - **Fix:** In both clients, `put` and `create_from_tar` check the deadline after each read, and poll a pipe with it before they read.
 - **Not covered:** One blocked `read` of another input, such as a socket or a `gzip` wrapper of a pipe, runs in the caller's thread and is not interrupted.
 - **Cost:** One `fstat` for each read of a file, and a `poll` for each read of a pipe. Not measured.
+  The executor's deadline, up to 1 s before the client's, now covers the wait for the input, as on the command line.
 - **Test:** `test_timeout_bounds_an_upload_to_a_writable_socket` and `test_timeout_bounds_the_read_of_a_stalled_pipe` in `clients/python/tests/test_timeouts.py`.

@@ -6,6 +6,7 @@ import math
 import os
 import subprocess
 import time
+from socket import socketpair
 from types import SimpleNamespace
 
 import pytest
@@ -78,3 +79,31 @@ def test_put_reads_a_partly_consumed_pipe_to_eof(socket, client, workspace, is_a
     output = io.BytesIO()
     client.read_file(workspace, "uploaded", output)
     assert prefix + output.getvalue() == subprocess.check_output(argv)
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_put_refuses_a_nonblocking_input_without_data(socket, client, workspace, is_async):
+    receiver, sender = socketpair()
+    with receiver, sender, receiver.makefile("rb") as reader:
+        receiver.setblocking(False)
+        sender.sendall(b"prefix")
+        with pytest.raises(snapws.InvalidArgumentError, match="non-blocking"):
+            put_file(socket, workspace, reader, is_async=is_async, timeout=None)
+    assert client.list_files(workspace).generation == 1
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_put_sends_its_header_before_the_first_read(socket, workspace, monkeypatch, is_async):
+    send_request, requests = _protocol._Exchange._send, []
+
+    def record_request(exchange, request):
+        requests.append(request)
+        return send_request(exchange, request)
+
+    class CheckingReader(io.BytesIO):
+        def read(self, size=-1):
+            assert any(b"Transfer-Encoding: chunked" in request for request in requests)
+            return super().read(size)
+
+    monkeypatch.setattr(_protocol._Exchange, "_send", record_request)
+    assert put_file(socket, workspace, CheckingReader(b"content"), is_async=is_async, timeout=None).generation == 2

@@ -373,23 +373,28 @@ class _Exchange:
     def _read_upload(self, upload: BinaryIO) -> Generator[Wait, bool, bytes]:
         """Return the next bytes of upload, or b"" at EOF. The deadline interrupts only the read of a pipe."""
         # The types must be exact, because a subclass or a wrapper may not read from its descriptor.
-        source, read = (upload.raw, upload.read1) if type(upload) is io.BufferedReader else (upload, upload.read)
+        source, read_pipe = (upload.raw, upload.read1) if type(upload) is io.BufferedReader else (upload, upload.read)
+        data: bytes | None
         if type(source) is io.FileIO and source.readable() and stat.S_ISFIFO(os.fstat(source.fileno()).st_mode):
             while not (yield Wait(self._deadline - time.monotonic(), source)):
                 self._check_deadline()
-        data = read(_UPLOAD_BYTES)
+            data = read_pipe(_UPLOAD_BYTES)
+        else:
+            data = upload.read(_UPLOAD_BYTES)  # read1 would report EAGAIN as EOF.
+        if data is None:
+            raise errors.InvalidArgumentError("the input is in non-blocking mode and has no data; nothing was saved")
         self._check_deadline()
         return data
 
     def _send_request(self, request: bytes) -> Generator[Wait, bool, None]:
         if (upload := self._call.upload) is not None:
-            while (data := (yield from self._read_upload(upload))) != b"":
-                yield from self._send(request)
+            while True:
+                yield from self._send(request)  # The header precedes the first read, which can take any time.
+                yield from self._wait(is_writing=True)
+                if (data := (yield from self._read_upload(upload))) == b"":
+                    break
                 message = self._encode_message({"data": base64.b64encode(data).decode()})
                 request = self._encode_events(h11.Data(message))
-                yield from self._wait(is_writing=True)
-            yield from self._send(request)
-            yield from self._wait(is_writing=True)
             request = self._encode_events(h11.Data(self._encode_message({"isLast": True})))
         yield from self._send(request + self._encode_events(h11.EndOfMessage()))
         self._is_sent = True
