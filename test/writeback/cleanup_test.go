@@ -89,8 +89,13 @@ func TestExpiryDoesNotRelyOnADeletedCheckpoint(t *testing.T) {
 			_, err := r.client.GetStatus(ctx, r.Path)
 			return err != nil
 		})
-		_, err = r.client.Renew(t.Context(), r.Path)
-		require.NoError(t, err)
+		// A renewal during the expiry's first unmount attempt blocks until the whole expiry has ended.
+		testcluster.WaitUntil(t, "the expiry's first unmount attempt has ended", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			_, err := r.client.Renew(ctx, r.Path)
+			return err == nil
+		})
 		defer r.client.KeepRenewed(mount)()
 		cluster.Storage[0].Resume()
 		if _, err := r.client.SetTTL(t.Context(), r.Path, time.Hour); err != nil {
