@@ -91,3 +91,8 @@ def test_generation_id_refuses_another_generation(client: snapws.Client, socket:
         asyncio.run(get_first_event())
     with pytest.raises(snapws.InvalidArgumentError, match="generation_id"):
         client.put(workspace, "file", b"edited", base_generation=2, generation_id="xy")
+
+
+def test_put_refuses_a_negative_base_generation(client, workspace):
+    with pytest.raises(snapws.InvalidArgumentError, match="base_generation is -1"):
+        client.put(workspace, "file", b"content", base_generation=-1)
