@@ -457,14 +457,23 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
 - A rebase [does not report the commit of a stashed change](bugs/rebase-hides-the-commit-of-a-stashed-change.md) of a regenerable path, in a Git directory, or of a checkpoint that the executor has forgotten.
+- A checkpointed file can be committed twice if it [replaced a directory](bugs/checkpointed-file-over-a-directory-is-doubled.md) in an earlier release's checkpoint, or if [its deletion was collected](bugs/collected-deletion-lets-a-checkpointed-file-return.md) and an earlier release's storage node answers.
+- A checkpointed file's [rename is not followed](bugs/renamed-checkpointed-change-is-committed-twice.md) if it was empty or excluded, or an earlier release made the checkpoint. Of several equal files, only the first counts as a former path. At a path that the mount has merged since its last rebase, only commits after its last one count.
+- A resumed repeat [can drop or refuse checkpointed work](bugs/resumed-repeat-marked-checkpointed-work.md) after an earlier release's rebase or checkpoint, or at a path that a live rebase has merged.
+- `--replayed-changes=skip` [refuses a merged file](bugs/rebase-ended-the-skip-of-a-replayed-change.md) if the executor died at the end of the live rebase that merged it.
+- A [superseded result](bugs/empty-commit-reported-a-superseded-result.md) stays while a third request is open.
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
 - After the loss of [a commit from before a rebase](bugs/rebased-lost-commit-is-reported-saved.md), every path that differs in the head conflicts.
 - `mounts` and `unmount --discard` [describe a lost commit's unreported result](bugs/repeat-reported-a-lost-commit.md) until the next commit or rebase.
+- After a loss and the end of a mount's pin, [a repeat](bugs/repeat-reported-a-lost-commit.md) counts a collected commit, an expired key and a deleted fork as lost, and creates that fork again.
 - A path that an earlier release merged [conflicts beside any lost commit](bugs/lost-commit-check-chose-wrong-paths.md).
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.
-- `put` [saves the partial output](bugs/group-signal-truncates-a-put.md) of a producer that ends before `snapws` is signalled.
+- `put` [saves the partial output](bugs/group-signal-truncates-a-put.md) of a producer that ends before `snapws` is signalled, or if the signal stays pending for over 1 s. A Go program's reader must return the producer's failure.
 - Python's timeout [does not interrupt one blocked `read`](bugs/python-put-outlasts-its-timeout.md) of an upload's input other than a pipe.
+- An upload whose input ends up to 1 s before its timeout [can be `unavailable`](bugs/python-put-outlasts-its-timeout.md) with healthy storage.
+- An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, a call without a reply leaves its record there, and its lock can delay that mount's cleanup and expiry for a minute.
+- A failed `run` [names its mount as `kept_path`](bugs/run-named-a-removed-mount.md) although another process has discarded it.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again without a truncation, or that has no sentinel extent and does not shrink, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).
@@ -482,7 +491,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - The failed unmount of a Python `with` block [has no `committed_generation`](bugs/block-exit-hid-a-commit.md) for a commit through `client.commit(path)` or another process.
 - A compaction whose sender or holder runs an earlier release [can store purged content](bugs/compaction-stores-purged-content.md) until that holder's next sweep.
 - If a second `declare-lost` loses a purge, later backups [lack a lost pack's purged chunks](bugs/new-backup-kept-purged-content.md), and do not list that pack as lost.
-- While only storage nodes of an earlier release answer, a write of lost content [is acknowledged without its repair](bugs/earlier-leader-hides-a-loss.md).
+- While only storage nodes of an earlier release answer, a write of lost content [is acknowledged without its repair](bugs/earlier-leader-hides-a-loss.md). That lasts until the first response of [an upgraded node that was silent](bugs/each-mount-waited-during-an-upgrade.md), if it takes over 0.2 s.
 - In a merge, deleting a file and writing a new one at the other side's target [counts as the same move](bugs/merge-dropped-one-of-two-moved-files.md), with a rewrite.
 
 A `put` of a SQLite database [keeps its saved `-wal` file](../docs/without-a-mount.md#put), and the next query returned the old rows. `cp` and a commit in a mount gave the same files and rows, as W3 requires.
