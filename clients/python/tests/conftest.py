@@ -62,6 +62,13 @@ def copy_client(binary: str, tmp_path: Path) -> Iterator[snapws.Client]:
 
 
 @pytest.fixture
+def single_node_socket(binary: str, tmp_path: Path) -> Iterator[str]:
+    """Return the socket of a cluster with one storage node, whose leader cannot change."""
+    with start_cluster(binary, tmp_path, "--storage=1") as path:
+        yield path
+
+
+@pytest.fixture
 def client(socket: str) -> Iterator[snapws.Client]:
     with snapws.Client(socket, timeout=120) as client:
         yield client

@@ -28,7 +28,7 @@ def test_competing_threads_take_turns(client, workspace):
     assert (client.list_mounts(), read_counter(client, workspace)) == ([], 20)
 
 
-def test_competing_tasks_take_turns(socket, client, workspace):
+def check_competing_tasks(socket, client, workspace):
     async def main():
         all_mounted = asyncio.Barrier(20)
 
@@ -42,6 +42,17 @@ def test_competing_tasks_take_turns(socket, client, workspace):
 
     assert sorted(result.executions for result in asyncio.run(main())) == [1] + [2] * 19
     assert (client.list_mounts(), read_counter(client, workspace)) == ([], 20)
+
+
+def test_competing_tasks_take_turns(socket, client, workspace):
+    check_competing_tasks(socket, client, workspace)
+
+
+def test_leader_counts_the_conflicts_of_competing_tasks(single_node_socket):
+    client = snapws.Client(single_node_socket, timeout=120)
+    assert len(client.get_cluster_status().nodes) == 1
+    workspace = client.create("contended").workspace
+    check_competing_tasks(single_node_socket, client, workspace)
     [contended] = [path for path in client.list_contended_paths() if path.workspace == workspace]
     assert (contended.path, contended.conflict_count) == ("counter", 19)
 
