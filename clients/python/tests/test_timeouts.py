@@ -1,6 +1,7 @@
 """The client's timeout and the calls that follow a reply."""
 
 import asyncio
+import dataclasses
 import io
 import math
 import os
@@ -22,6 +23,8 @@ def test_timeout_bounds_the_acknowledgement(socket, client, workspace, monkeypat
     def answer_only_commit(exchange):
         if exchange._call.method == "Commit":
             exchange._deadline = math.inf  # The speed of the commit does not matter.
+            # With a timeout, a slow commit would send a probe, which this function never answers.
+            exchange._settings = dataclasses.replace(exchange._settings, timeout=math.inf)
             return (yield from run_exchange(exchange))
         while True:
             yield _protocol.Wait(_protocol._CLEANUP_SECONDS)
