@@ -35,6 +35,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Refusing the first commit after each crash would fail ordinary runs, and removing every TTL at a restart would leak their mounts. Neither was tried.
 - **Test:** `TestCallerWithoutWriteAccessLeavesNoRecord` in `test/writeback`, as expected failures. They cover the precondition and the TTL. `TestPlainCommitLacksALongUnstoredMessage` covers the message, for which the attribute has no room.
 
+### [A commit gets the request ID of an ended Python mount](bugs/block-exit-unmounted-a-successor.md)
+
+- **Trigger:** A Python mount has ended, and another mount has its path. `commit(request_id=...)` on the old object gets no reply. The new mount's next plain commit uses that ID. If the ID was applied, that commit is replayed and saves nothing. The mount keeps its changes.
+- **Cause:** The client records an unanswered call at the path, and the record has no mount ID.
+- **Why no fix:** The record needs a mount ID that the executor checks. No fix was tried.
+- **Test:** `test_lost_reply_leaves_a_request_record_on_a_successor` in `clients/python/tests`, as an expected failure.
+
 ### [`put` without `--workspace-id` overwrites a file of a workspace that was created again](bugs/put-into-a-recreated-workspace.md)
 
 - **Trigger:** Between a `cat` and its `put --base-generation N`, the workspace is deleted, and another with a generation N gets its name. `watch --after N` likewise follows the successor. An executor of an earlier release has no such ID.
@@ -109,12 +116,19 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A rewrite with the same first bytes leaves the same content and times, and must stay committable. The physical address of the first block was tried as a second sign: ext4 gave a rewritten file of 1 MiB its former address in 4 of 4 trials.
 - **Test:** `TestFailedAppendConfirmsATornFile` in `test/fault`, as an expected failure.
 
+### [A union in an existing file undoes the redaction of a moved file](bugs/union-in-an-existing-file-undoes-a-redaction.md)
+
+- **Trigger:** Two runs edit `a` and move it onto an existing empty file. Or they append their edits of it to an existing file, and move `a` elsewhere. If the edits share no line, the second `commit --merge union` exits 0 with both, including text that one side redacted.
+- **Cause:** A commit records no renames. The target has neither the source's inode nor its content, and no common new line, so both edits count as independent insertions (X14).
+- **Why no fix:** Independent appends to a log beside a common `mv todo done` leave the same trees. A conflict would [block those unions too](bugs/common-deletion-blocks-a-union.md). That was not tried.
+- **Test:** `TestUnionInAnExistingFileRestoresARedactedLine` in `test/writeback`, as expected failures.
+
 ### [A checkpointed new file is committed twice after some renames](bugs/renamed-checkpointed-change-is-committed-twice.md)
 
-- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it. Or one commits while the file is outside it, and then moves it back under another name.
-- **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5).
+- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it. Or one commits while the file is outside it, and then moves it back under another name. Or both rename it to one path, and it was excluded at the checkpoint, or the second mount has merged that path since the first one's commit.
+- **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5). An excluded file has no change set, and at a merged path only commits after the mount's last one count.
 - **Why no fix:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
-- **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` in `test/writeback`, as expected failures.
+- **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` and `TestCheckpointedFileIsMergedTwiceAfterRenamesToOnePath` in `test/writeback`, as expected failures.
 
 ### [`rebase --theirs` keeps a checkpointed Git branch that upstream deleted](bugs/theirs-keeps-a-checkpointed-git-branch.md)
 
@@ -122,6 +136,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** A Git directory is merged by content, in which only the mount has changed the ref (CP5, X24).
 - **Why no fix:** Dropping its paths like other files would remove objects that the mount's later commits need, and G4 forbids dropping a ref that only one side has. A merge of refs by history was not tried.
 - **Test:** `TestTheirsKeepsACheckpointedGitBranch` in `test/writeback`, as an expected failure.
+
+### [Some checkpointed changes are committed twice if they are stashed during a rebase](bugs/rebase-hides-the-commit-of-a-stashed-change.md)
+
+- **Trigger:** One mount commits a checkpointed file, and a later commit deletes it. Another mount of that checkpoint moves the file out, rebases, moves it back and commits. The file is regenerable or in a Git directory, or that mount's executor restarted from a disk older than the checkpoint.
+- **Cause:** The rebase's check of stashed changes omits those paths, and their base is then newer than the other mount's commit (CP5).
+- **Why no fix:** Regenerable paths and Git directories have their own merges, and the paths of a forgotten change set are unknown. No fix was tried.
+- **Test:** `TestRebaseHidesTheCommitOfSomeStashedChanges` in `test/writeback`, as expected failures.
 
 ### [A recreated directory accepts a stale addition](bugs/recreated-directory-accepts-a-stale-addition.md)
 
@@ -347,6 +368,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The fix covers the required paths. Accepting the request needs proof that the rebase brought in no other commit, which was not tried.
 - **Test:** `TestConflictOfRebasedPreconditionsIgnoresOwnCommits` in `test/writeback`, whose last case is an expected failure.
 
+### [After a live merge, a resumed repeat refuses checkpointed work](bugs/resumed-repeat-marked-checkpointed-work.md)
+
+- **Trigger:** `rebase --live` merges a checkpointed file of a resumed mount, which then repeats its original's last request ID. The next commit is `already_exists`, also with `--replayed-changes=skip`. Nothing is lost.
+- **Cause:** The merged file no longer has the digest that marks it as checkpointed, so it counts as a replayed change (CP4).
+- **Why no fix:** A live rebase would have to store the new digest, as a plain one does. No fix was tried.
+- **Test:** `TestResumedRepeatRefusesACheckpointedChangeAfterALiveMerge` in `test/writeback`, as an expected failure.
+
 ### [A resumed checkpoint conflicts where its original merges](bugs/checkpoint-omits-large-ancestors.md)
 
 - **Trigger:** Live rebases brought in over 64 MiB of files, and storage collected that generation before the checkpoint. The resumed mount and another commit change one of those files.
@@ -381,6 +409,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Cause:** The clean-up starts at the deadline. Its calls share 5 s, or 1 s with a silent executor, and each later one gets 0.2 s to be sent. SIGKILL follows SIGTERM after 5 s.
 - **Why no fix:** Without that time, a timed-out call would leave its mount. Taking it from the timeout would fail runs that end just within theirs.
 - **Test:** `TestCleanupOutlastsTheDeadline` in `test/knownbugs`, as an expected failure.
+
+### [A failed run reports a discarded mount as `kept_path`](bugs/run-named-a-removed-mount.md)
+
+- **Trigger:** A run conflicts, and another caller discards that mount during the rerun. The rerun fails without changes.
+- **Cause:** A failed run does not check whether the mount that it leaves still exists (A11).
+- **Why no fix:** No fix was tried.
+- **Test:** The last case of `TestClientDistinguishesEndedMounts` in `test/writeback`, as an expected failure.
 
 ### [A `KeyboardInterrupt` at the start or end of a `with` block leaves an unnamed mount](bugs/interrupt-at-enter-leaves-a-mount.md)
 
@@ -456,10 +491,9 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 
 The fixed bugs' files name what each fix does not cover. These cases break no promise, are beyond the fault model, or are known only from the code:
 
-- A rebase [does not report the commit of a stashed change](bugs/rebase-hides-the-commit-of-a-stashed-change.md) of a regenerable path, in a Git directory, or of a checkpoint that the executor has forgotten.
 - A checkpointed file can be committed twice if it [replaced a directory](bugs/checkpointed-file-over-a-directory-is-doubled.md) in an earlier release's checkpoint, or if [its deletion was collected](bugs/collected-deletion-lets-a-checkpointed-file-return.md) and an earlier release's storage node answers.
-- A checkpointed file's [rename is not followed](bugs/renamed-checkpointed-change-is-committed-twice.md) if it was empty or excluded, or an earlier release made the checkpoint. Of several equal files, only the first counts as a former path. At a path that the mount has merged since its last rebase, only commits after its last one count.
-- A resumed repeat [can drop or refuse checkpointed work](bugs/resumed-repeat-marked-checkpointed-work.md) after an earlier release's rebase or checkpoint, or at a path that a live rebase has merged.
+- A checkpointed file's [rename is not followed](bugs/renamed-checkpointed-change-is-committed-twice.md) if it was empty, or an earlier release made the checkpoint. Of several equal files, only the first counts as a former path.
+- A resumed repeat [can drop or refuse checkpointed work](bugs/resumed-repeat-marked-checkpointed-work.md) after an earlier release's rebase or checkpoint.
 - `--replayed-changes=skip` [refuses a merged file](bugs/rebase-ended-the-skip-of-a-replayed-change.md) if the executor died at the end of the live rebase that merged it.
 - A [superseded result](bugs/empty-commit-reported-a-superseded-result.md) stays while a third request is open.
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
@@ -472,8 +506,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - `put` [saves the partial output](bugs/group-signal-truncates-a-put.md) of a producer that ends before `snapws` is signalled, or if the signal stays pending for over 1 s. A Go program's reader must return the producer's failure.
 - Python's timeout [does not interrupt one blocked `read`](bugs/python-put-outlasts-its-timeout.md) of an upload's input other than a pipe.
 - An upload whose input ends up to 1 s before its timeout [can be `unavailable`](bugs/python-put-outlasts-its-timeout.md) with healthy storage.
-- An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, a call without a reply leaves its record there, and its lock can delay that mount's cleanup and expiry for a minute.
-- A failed `run` [names its mount as `kept_path`](bugs/run-named-a-removed-mount.md) although another process has discarded it.
+- An ended Python mount or `KeepRenewed` [still acts on the next mount at its path](bugs/block-exit-unmounted-a-successor.md) under an earlier release's executor. Under any, its lock can delay that mount's cleanup and expiry for a minute.
 - A text merge is [not checked for duplicated keys](bugs/merged-yaml-does-not-load.md) if a side does not parse, such as a template.
 - A torn file that is written again without a truncation, or that has no sentinel extent and does not shrink, [stays refused](bugs/torn-uncommitted-edit-is-committed.md) until `touch -a`.
 - A majority that returns with older disks, or without its logs, [continues without a fence](bugs/empty-majority-is-not-fenced.md) (E5).

@@ -10,4 +10,4 @@ It omits regenerable paths and Git directories, which have their own merge, and 
 
 **Cost.** A change that was undone for good looks like a stashed one, so it needs a choice too, also in the mounts of a later checkpoint. `--ours .` then keeps the undone state.
 
-**Test.** `TestRebaseReportsTheCommitOfAStashedChange` in `test/writeback`.
+**Test.** `TestRebaseReportsTheCommitOfAStashedChange` in `test/writeback`. `TestRebaseHidesTheCommitOfSomeStashedChanges` has the three omitted cases, which are open, as expected failures.

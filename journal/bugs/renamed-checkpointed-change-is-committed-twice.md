@@ -2,10 +2,10 @@
 
 - **Status:** open.
 - **Found by:** an independent tester (a model).
-- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it. Or one commits while the file is outside it, and then moves it back under another name.
-- **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5).
+- **Trigger:** Two mounts of one checkpoint commit its new file under different names. Or both change the start of that file, other than by appending, and then rename it. Or one commits while the file is outside it, and then moves it back under another name. Or both rename it to one path, and it was excluded at the checkpoint, or the second mount has merged that path since the first one's commit.
+- **Cause:** Storage reports a committed change set only at the paths that its commit wrote, and the executor recognizes a renamed file only by its first chunk (CP5). An excluded file has no change set, and at a merged path only commits after the mount's last one count.
 - **Why no fix:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
-- **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` in `test/writeback`, as expected failures.
+- **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` and `TestCheckpointedFileIsMergedTwiceAfterRenamesToOnePath` in `test/writeback`, as expected failures.
 
 ## Fixed: two renames to one name
 

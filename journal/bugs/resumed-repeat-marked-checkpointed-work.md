@@ -5,5 +5,6 @@
 - **Cause.** The rebase reset `last_generation`, so the key's commit counted as another mount's. A change counted as checkpointed only if it had a change set, which a directory lacks.
 - **Fix.** A plain rebase keeps the generation of the mount's last commit, and the digests of its resumed changes. A checkpoint also has the digests of its directory changes, so a resumed mount does not skip them after the replay of any key.
 - **Cost.** One more synced write in the plain rebase of a mount that has committed. A checkpoint has a saved path for each changed directory. Neither was measured.
-- **Not covered,** from reading the code: rebases and checkpoints that an earlier release made, and a resumed path whose saved state a rebase rewrites, as a live merge does.
+- **Not covered,** from reading the code: rebases and checkpoints that an earlier release made.
+- **Still open.** A resumed path that a live rebase has merged is refused. `TestResumedRepeatRefusesACheckpointedChangeAfterALiveMerge` is an expected failure.
 - **Test.** `TestResumedRepeatKeepsCheckpointedChanges` in `test/writeback`. Five of its six cases fail without the fix.

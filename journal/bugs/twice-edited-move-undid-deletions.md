@@ -6,4 +6,5 @@
 - **Fix.** In every mode, two new files conflict if both sides deleted a non-empty file. So does an existing file to which both added one new line, or that has the deleted file's inode, or its content and time. A commit with `--path` reads all of upstream's changes before it merges two new files.
 - **Failed attempt.** Exempting a source whose content one side still has missed the backup of `sed -i.bak`. That version also missed existing targets, and made two moves onto empty files merge wrongly. A second tester found these. Exempting a source that both sides moved unchanged to one name took a common `draft.bak` or `done/draft` for the move, as a third tester showed.
 - **Cost.** Two runs that delete or move one unrelated file, and create one log or add one new line to it, now [conflict under `union`](common-deletion-blocks-a-union.md). The additional read is not measured.
+- **Limits.** Edits that share no line [still merge in an existing file](union-in-an-existing-file-undoes-a-redaction.md).
 - **Tests.** `TestMoveThatBothSidesEditedConflicts`, `TestMergeOfAMoveRestoresNoDeletedLine`, `TestCommitOfAMoveTargetAloneRepeatsNoLine`.

@@ -2,6 +2,8 @@ package writeback
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/platform/holdlock"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -77,5 +80,28 @@ func TestClientDistinguishesEndedMounts(t *testing.T) {
 		})
 		require.ErrorIs(t, err, client.ErrNotFound)
 		require.Equal(t, expectedPath, result.KeptPath)
+	})
+
+	t.Run("a failed Run names a mount that another caller discarded", func(t *testing.T) {
+		w, runErr := newWorkspace(t, cluster, "echo 1 > a"), errors.New("the run's function failed")
+		var firstPath string
+		executor, options := w.getClient(0), client.RunOptions{ScratchDirectory: cluster.NewDirectory(), Retries: 1}
+		result, err := executor.Run(t.Context(), w.name, options, func(ctx context.Context, mount client.Mount) error {
+			if firstPath != "" {
+				require.NoError(t, executor.Unmount(ctx, firstPath, client.UnmountOptions{Discard: true}))
+				return runErr
+			}
+			firstPath = mount.Path
+			runShell(t, firstPath, "echo run > a")
+			w.mount(0, "echo concurrent > a").commit(plain)
+			return nil
+		})
+		require.ErrorIs(t, err, runErr)
+		expectedfailure.Run(t, "run-named-a-removed-mount", `^KeptPath is the discarded mount`, func() error {
+			if result.KeptPath == firstPath {
+				return fmt.Errorf("KeptPath is the discarded mount %q", firstPath)
+			}
+			return nil
+		})
 	})
 }

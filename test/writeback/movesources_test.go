@@ -146,3 +146,17 @@ func TestCommonMoveOrDeletionBlocksTheUnionOfNewFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestUnionInAnExistingFileRestoresARedactedLine(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, scriptFormat := range []string{"sed '%s' a > x; mv a done", "sed -i '%s' a; mv a x"} {
+			w := newWorkspace(t, cluster, "echo secret > a; touch -d 2020-01-01 a; touch -d 2020-01-02 x")
+			r := w.mount(0, fmt.Sprintf(scriptFormat, "s/$/ more/"))
+			w.change(fmt.Sprintf(scriptFormat, "s/secret/redacted/"))
+			r.failCommit(text, client.ErrConflict)
+			expectedfailure.Run(t, "union-in-an-existing-file-undoes-a-redaction", `"x":"redacted\\nsecret more\\n"`, func() error {
+				return w.checkCommitConflicts(r, union)
+			})
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quillfern/snapws/client"
 	"github.com/quillfern/snapws/internal/executor/cgroup"
+	"github.com/quillfern/snapws/test/expectedfailure"
 	"github.com/quillfern/snapws/test/testcluster"
 )
 
@@ -107,5 +108,27 @@ func TestMergingRebaseKeepsAReplayedChangeSkippable(t *testing.T) {
 				}
 			})
 		}
+	})
+}
+
+func TestResumedRepeatRefusesACheckpointedChangeAfterALiveMerge(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w, step := newWorkspace(t, cluster, "echo 0 > log"), client.CommitOptions{RequestID: "step"}
+		original := w.mount(0, "echo 1 >> log")
+		original.commit(step)
+		checkpointID := original.execute("echo 2 >> log").checkpoint()
+		resumed := w.mountWith(1, client.MountOptions{Checkpoint: checkpointID, Cgroup: testcluster.NewCgroup(t, cgroup.AnyVersion).Path})
+		defer resumed.discard()
+		w.change("echo upstream >> log")
+		resumed.rebase(client.RebaseOptions{Live: true, Merge: client.MergeUnion})
+		require.True(t, resumed.commit(step).Replayed)
+		expectedfailure.Run(t, "resumed-repeat-marked-checkpointed-work", `a change of "log" .* may repeat that work`, func() error {
+			if _, err := resumed.client.Commit(t.Context(), resumed.Path, skipReplayed); err != nil {
+				requireCode(t, err, client.ErrAlreadyExists)
+				return err
+			}
+			require.Equal(t, files{"log": "0\n1\nupstream\n2\n"}, w.readHead())
+			return nil
+		})
 	})
 }

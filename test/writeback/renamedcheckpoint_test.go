@@ -161,11 +161,7 @@ func TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename(t *testing.T) {
 			}
 			original.execute(scripts[0]).commit(union)
 			expectedfailure.Run(t, "renamed-checkpointed-change-is-committed-twice", `^both commits were accepted: .*once.*once`, func() error {
-				if _, err := resumed.client.Commit(t.Context(), resumed.Path, union); err != nil {
-					requireCode(t, err, client.ErrConflict)
-					return nil
-				}
-				return fmt.Errorf("both commits were accepted: %q", w.readHead())
+				return w.checkCommitConflicts(resumed, union)
 			})
 		}
 	})
@@ -187,5 +183,37 @@ func TestDeletedCheckpointedHeaderMakesANewFileConflict(t *testing.T) {
 		w.change("echo upstream >>log")
 		resumed.execute("echo resumed >>log").commit(union)
 		require.Equal(t, files{"log": "0\nupstream\nresumed\n", "header.csv": "id,name\n", "b.csv": "id,name\n1,b\n"}, w.readHead())
+	})
+}
+
+// checkCommitConflicts commits r, and returns an error with the head's files if that is accepted. Any refusal but a conflict fails the test.
+func (w *workspace) checkCommitConflicts(r *run, options client.CommitOptions) error {
+	w.t.Helper()
+	if _, err := r.client.Commit(w.t.Context(), r.Path, options); err != nil {
+		requireCode(w.t, err, client.ErrConflict)
+		return nil
+	}
+	return fmt.Errorf("both commits were accepted: %q", w.readHead())
+}
+
+func TestCheckpointedFileIsMergedTwiceAfterRenamesToOnePath(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		const bug = "renamed-checkpointed-change-is-committed-twice"
+		t.Run("excluded source", func(t *testing.T) {
+			w := newWorkspace(t, cluster, "echo 0 >log").setRules(client.PathRules{Exclude: []string{"*.tmp"}})
+			original := w.mount(0, "cp log part.tmp; echo once >>part.tmp")
+			resumed := w.resume(1, original.checkpoint()).execute("mv part.tmp log")
+			original.execute("mv part.tmp log").commit(union)
+			expectedfailure.Run(t, bug, `"log":"0\\nonce\\nonce\\n"`, func() error { return w.checkCommitConflicts(resumed, union) })
+		})
+		t.Run("merged target", func(t *testing.T) {
+			w := newWorkspace(t, cluster, "echo 0 >log")
+			original := w.mount(0, "(cat log; echo own; echo once) >part")
+			resumed := w.resume(1, original.checkpoint())
+			original.execute("mv part log").commit(union)
+			resumed.execute("echo own >>log").commit(client.CommitOptions{Merge: client.MergeUnion, Paths: []string{"log"}})
+			resumed.execute("mv part log")
+			expectedfailure.Run(t, bug, `"log":"0\\nown\\nonce\\nown\\nonce\\n"`, func() error { return w.checkCommitConflicts(resumed, union) })
+		})
 	})
 }

@@ -96,18 +96,26 @@ func TestTheirsKeepsACheckpointedGitBranch(t *testing.T) {
 	})
 }
 
+// revertExecutorStateAfter calls operation, and then restarts executor 0 with its state directory from before that call.
+func revertExecutorStateAfter(t *testing.T, cluster *testcluster.Cluster, operation func()) {
+	t.Helper()
+	executor, backupDirectory := cluster.Executors[0], cluster.NewPath()
+	stateDirectory := filepath.Join(executor.DataDirectory, "state")
+	executor.Stop()
+	testcluster.RunTool(t, "cp", "-a", stateDirectory, backupDirectory)
+	executor.Restart()
+	operation()
+	executor.Kill()
+	require.NoError(t, os.RemoveAll(stateDirectory))
+	require.NoError(t, os.Rename(backupDirectory, stateDirectory))
+	executor.Restart()
+}
+
 func TestTheirsDropsTheChangeOfAForgottenCommit(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		w, executor, backupDirectory := newWorkspace(t, cluster, "mkdir notes"), cluster.Executors[0], cluster.NewPath()
-		r, stateDirectory := w.mount(0, "rmdir notes; echo once | tee job notes"), filepath.Join(executor.DataDirectory, "state")
-		executor.Stop()
-		testcluster.RunTool(t, "cp", "-a", stateDirectory, backupDirectory)
-		executor.Restart()
-		r.commit(plain)
-		executor.Kill()
-		require.NoError(t, os.RemoveAll(stateDirectory))
-		require.NoError(t, os.Rename(backupDirectory, stateDirectory))
-		executor.Restart()
+		w := newWorkspace(t, cluster, "mkdir notes")
+		r := w.mount(0, "rmdir notes; echo once | tee job notes")
+		revertExecutorStateAfter(t, cluster, func() { r.commit(plain) })
 
 		w.restoreGeneration(1)
 		require.Equal(t, []string{"job", "notes"}, listConflictPaths(r.failRebase(client.RebaseOptions{})))
@@ -155,5 +163,36 @@ func TestRebaseReportsTheCommitOfAStashedChange(t *testing.T) {
 				})
 			}
 		}
+	})
+}
+
+func TestRebaseHidesTheCommitOfSomeStashedChanges(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		// path is a checkpointed new file of r that another mount has committed.
+		commitAfterStash := func(w *workspace, r *run, path string) {
+			stashPath := filepath.Join(t.TempDir(), "stash")
+			w.change("rm " + path)
+			r.execute("mv " + path + " " + stashPath)
+			expectedfailure.Run(t, "rebase-hides-the-commit-of-a-stashed-change", `^".*job" was committed again$`, func() error {
+				if _, err := r.client.Rebase(t.Context(), r.Path, client.RebaseOptions{}); err != nil {
+					requireCode(t, err, client.ErrConflict)
+					return nil
+				}
+				if w.checkCommitConflicts(r.execute("mv "+stashPath+" "+path), plain) != nil && w.readHead()[path] != "" {
+					return fmt.Errorf("%q was committed again", path)
+				}
+				return nil
+			})
+		}
+		w := newWorkspace(t, cluster, "git init -q -b main; git config maintenance.auto false; git commit -q --allow-empty -m base")
+		commitAfterStash(w, w.resumeCommittedChange("git -c core.logAllRefUpdates=false branch job", false), ".git/refs/heads/job")
+
+		w = newWorkspace(t, cluster, "mkdir __pycache__")
+		commitAfterStash(w, w.resumeCommittedChange("echo once >__pycache__/job", false), "__pycache__/job")
+
+		w = newWorkspace(t, cluster, "echo 0 >log")
+		original := w.mount(0, "echo once >job")
+		revertExecutorStateAfter(t, cluster, func() { w.resume(1, original.checkpoint()).commit(plain) })
+		commitAfterStash(w, original, "job")
 	})
 }

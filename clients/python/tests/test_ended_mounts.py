@@ -91,3 +91,31 @@ def test_cleanup_omits_a_mount_that_was_replaced(client, workspace, monkeypatch)
     monkeypatch.setattr(_protocol._Exchange, "run", replace_mount_after_reply)
     result = client.cleanup(labels={"run": workspace})
     assert (result.unmounted, result.kept) == ([], [])
+
+
+class InheritedRequestError(Exception):
+    """A mount's commit used the request ID of an earlier mount at its path."""
+
+
+@pytest.mark.xfail(strict=True, raises=InheritedRequestError, reason="journal/bugs/block-exit-unmounted-a-successor.md")
+def test_lost_reply_leaves_a_request_record_on_a_successor(client, workspace, monkeypatch):
+    mount = client.mount(workspace)
+    (mount.path / "first").write_text("1")
+    mount.commit(request_id="first")
+    client.unmount(mount.path)
+    successor = client.mount(workspace, mount.path)
+    (successor.path / "second").write_text("2")
+    run_exchange = _protocol._Exchange.run
+
+    def drop_reply(exchange):
+        with pytest.raises(snapws.NotFoundError):
+            yield from run_exchange(exchange)
+        raise exchange._describe_lost_reply("the test dropped the reply")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(_protocol._Exchange, "run", drop_reply)
+        with pytest.raises(snapws.OutcomeUnknownError):
+            mount.commit(request_id="first")
+    result = successor.commit()
+    if result.replayed:
+        raise InheritedRequestError(result)
