@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quillfern/snapws/internal/apierror"
+	"github.com/quillfern/snapws/internal/format/pack"
 	"github.com/quillfern/snapws/internal/storage/membership"
 	"github.com/quillfern/snapws/internal/storage/packstore"
 	"github.com/quillfern/snapws/internal/storage/packstore/packtest"
@@ -98,4 +99,34 @@ func TestJoinIsAcceptedIfEveryMemberIsLeaving(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, group.GetMembership().GetMembers(), nodeCount+1)
 	}
+}
+
+// The controller does not run, and no call depends on a probe.
+func TestDeadJoiningMemberIsRemovedIfALeavingMemberHasEveryPack(t *testing.T) {
+	for _, hasOnlyCopy := range []bool{false, true} {
+		group := &checkedGroup{Cluster: packtest.Start(t, 1, packstore.Config{}), t: t}
+		survivor, joiner := group.Nodes[0], group.AddNode(pb.MemberStatus_MEMBER_STATUS_JOINING)
+		require.NoError(t, group.MarkLeaving(t.Context(), survivor.ID))
+		group.deadID = joiner.ID
+		holderID, expectedCount, expectedReason := survivor.ID, 1, ""
+		if hasOnlyCopy {
+			holderID, expectedCount, expectedReason = joiner.ID, 2, "the backfill of 1 packs"
+		}
+		packs := singlePackCatalog{survivor.Store, &pb.Pack{DataShards: 1, Shards: []*pb.Shard{{NodeId: holderID}}}}
+		progress, err := membership.New(group, packs).RemoveMember(t.Context(), &pb.RemoveMemberRequest{Name: joiner.GetMember().GetName()})
+		require.NoError(t, err)
+		require.Equal(t, expectedReason, progress.GetWaitingFor())
+		require.Len(t, group.GetMembership().GetMembers(), expectedCount)
+		require.Equal(t, pb.MemberStatus_MEMBER_STATUS_LEAVING, group.GetMembership().GetMembers()[0].GetStatus())
+	}
+}
+
+// singlePackCatalog lists only record.
+type singlePackCatalog struct {
+	membership.Packs
+	record *pb.Pack
+}
+
+func (c singlePackCatalog) ScanCatalog(_ context.Context, visit func(*pb.Pack, pack.Layout) error) error {
+	return visit(c.record, pack.Layout{})
 }

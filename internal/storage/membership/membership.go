@@ -180,6 +180,10 @@ func findPendingMember(membership *pb.Membership) *pb.Member {
 	return nil
 }
 
+func hasStayingMember(membership *pb.Membership) bool {
+	return slices.ContainsFunc(membership.GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != leaving })
+}
+
 func newPendingError(member *pb.Member) error {
 	return apierror.New(apierror.Busy, "the change of member %q is in progress; wait for it, or remove that member if it is dead", member.GetName())
 }
@@ -252,11 +256,10 @@ func (c *Controller) AddMember(ctx context.Context, request *pb.AddMemberRequest
 		err = c.group.CheckRunning(ctx, added)
 		// After an override, every member may be leaving. No removal can then finish without this join,
 		// and readMembership has shown that a majority is running.
-		hasStayingMember := slices.ContainsFunc(membership.GetMembers(), func(member *pb.Member) bool { return member.GetStatus() != leaving })
-		if err == nil && hasStayingMember {
+		if err == nil && hasStayingMember(membership) {
 			err = c.checkJoinIsNext(ctx, membership)
 		}
-		if err == nil && hasStayingMember {
+		if err == nil && hasStayingMember(membership) {
 			err = c.checkRunning(ctx, &pb.Membership{Members: append(slices.Clone(membership.GetMembers()), added)})
 		}
 		if err == nil {
@@ -301,6 +304,12 @@ func (c *Controller) RemoveMember(ctx context.Context, request *pb.RemoveMemberR
 			target.Members = slices.Delete(target.Members, index, index+1)
 			if !c.isBlockedByZones && c.group.CheckRunning(ctx, member) == nil {
 				break
+			}
+			// If all other members are leaving, their shards count: completeChanges removes none of them before another join and its backfill.
+			if !hasStayingMember(target) {
+				for _, other := range target.Members {
+					other.Status = voter
+				}
 			}
 			if err := c.checkBackfilled(ctx, target); err != nil {
 				return &pb.MembershipProgress{Membership: membership, WaitingFor: err.Error()}, nil
