@@ -1,7 +1,9 @@
 package gc_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,20 +11,26 @@ import (
 	"github.com/quillfern/snapws/internal/storage/gc"
 	"github.com/quillfern/snapws/internal/storage/state/statetest"
 	"github.com/quillfern/snapws/proto/pb"
+	"github.com/quillfern/snapws/test/expectedfailure"
 )
 
-func TestPurgeIsPendingWhileAShardOfALostPackStays(t *testing.T) {
-	c := statetest.New(t)
-	collector := gc.New(1, c, c, c)
-	packs, err := c.GetView().ListWorkspacePacks(id.Workspace(c.Create("w", "kept=1", "secret=2")))
+// losePack leaves one member, which has one of the two required shards of the workspace's pack with two chunks.
+func losePack(t *testing.T, c *statetest.Cluster, workspaceID id.Workspace) {
+	packs, err := c.GetView().ListWorkspacePacks(workspaceID)
 	require.NoError(t, err)
-	coded := packs[0]
+	coded := packs[slices.IndexFunc(packs, func(record *pb.Pack) bool { return record.ChunkCount == 2 })]
 	coded.LayoutId, coded.DataShards, coded.ParityShards, coded.Shards = statetest.NewID(), 2, 1, nil
 	for index, member := range c.Membership.Members {
 		coded.Shards = append(coded.Shards, &pb.Shard{NodeId: member.Id, Index: uint32(index), BootId: member.BootId})
 	}
 	c.Accept(statetest.NewCommand(&pb.UpdatePack{Pack: coded}))
 	c.Membership.Members = c.Membership.Members[:1]
+}
+
+func TestPurgeIsPendingWhileAShardOfALostPackStays(t *testing.T) {
+	c := statetest.New(t)
+	collector := gc.New(1, c, c, c)
+	losePack(t, c, id.Workspace(c.Create("w", "kept=1", "secret=2")))
 
 	deleteAndPurge := func(path string) (pendingCount int, _ error) {
 		head := c.Commit("w", statetest.NewDelta("-"+path))
@@ -44,4 +52,53 @@ func TestPurgeIsPendingWhileAShardOfALostPackStays(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, pendingCount)
 	require.Zero(t, c.CountRecords()["P"])
+}
+
+// purgeCommitToFork creates and purges a fork with the upload source sourceID, and returns the error of FinishPurges.
+func purgeCommitToFork(t *testing.T, c *statetest.Cluster, sourceID id.Workspace) error {
+	payload := &pb.Payload{Delta: statetest.NewDelta("secret=3")}
+	c.Accept(statetest.NewCommand(&pb.CreateWorkspace{Name: "fork", WorkspaceId: id.NewWithUploadSource(sourceID).Bytes(), Payload: payload}))
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "fork", Delete: true})
+	require.NoError(t, err)
+	require.Len(t, plan.Operation.Copies, 1)
+	c.Accept(statetest.NewCommand(plan.Operation))
+	return gc.New(1, c, c, c).FinishPurges(t.Context())
+}
+
+func TestForkPurgeFinishesIfALostSourcePackHasOnlyRetainedChunks(t *testing.T) {
+	c := statetest.New(t)
+	sourceID := id.Workspace(c.Create("w", "a=1", "b=2"))
+	losePack(t, c, sourceID)
+	require.NoError(t, purgeCommitToFork(t, c, sourceID))
+	pending, err := c.GetView().ListPendingPurges()
+	require.NoError(t, err)
+	require.Empty(t, pending)
+	require.Equal(t, 1, c.CountRecords()["P"])
+}
+
+// The renamed file's chunk is in the base, so the number of unclaimed chunks equals the chunk count of the lost pack.
+func TestPurgeIsPendingIfAChunkOfABaseIsUnclaimed(t *testing.T) {
+	c := statetest.New(t)
+	c.Create("base", "a=1")
+	c.Fork("base", 1, "w")
+	c.Commit("w", c.MoveToPack(statetest.NewDelta("kept=2", "secret=3")))
+	delta := statetest.NewDelta("-a", "renamed=1", "-secret")
+	delta.InlineChunks = nil
+	head := c.Commit("w", delta)
+	plan, err := c.GetView().PlanPurge(&pb.PurgeRequest{Workspace: "w", BeforeGeneration: head})
+	require.NoError(t, err)
+	losePack(t, c, id.Workspace(plan.WorkspaceId))
+	c.Accept(statetest.NewCommand(plan.Operation))
+	require.ErrorContains(t, gc.New(1, c, c, c).FinishPurges(t.Context()), "lost pack")
+}
+
+func TestForkPurgeWaitsForALostSourcePackWithAnUnrelatedDeadChunk(t *testing.T) {
+	c := statetest.New(t)
+	c.Configure(time.Hour, 24*time.Hour)
+	sourceID := id.Workspace(c.Create("w", "a=1", "b=2"))
+	losePack(t, c, sourceID)
+	c.Commit("w", statetest.NewDelta("-b"))
+	c.Advance(2 * time.Hour)
+	err := purgeCommitToFork(t, c, sourceID)
+	expectedfailure.Run(t, "lost-source-pack-blocks-a-fork-purge", `a shard of a lost pack may have purged content`, func() error { return err })
 }

@@ -40,7 +40,7 @@ type pass struct {
 	freedBytes  int64
 	// keepsSparsePack says that the plan keeps a pack only because other workspaces share it.
 	keepsSparsePack bool
-	// keepsLostShard says that the plan keeps a lost pack of which a member has a shard.
+	// keepsLostShard says that the plan keeps a lost pack of which a member has a shard, and which may have an unmarked chunk.
 	keepsLostShard bool
 }
 

@@ -86,13 +86,16 @@ func (s *markSet) claim(hash chunk.Hash) (order uint32, isKept bool) {
 }
 
 // isFullyClaimed reports whether the claimed copies cover every retained generation.
-func (s *markSet) isFullyClaimed() bool {
+func (s *markSet) isFullyClaimed() bool { return s.isComplete && s.countUnclaimed() == 0 }
+
+// countUnclaimed returns the number of chunks of the workspace's own rows that have no claimed copy.
+func (s *markSet) countUnclaimed() (chunkCount int) {
 	for _, mark := range s.marks {
 		if !mark.isClaimed && !mark.isInherited {
-			return false
+			chunkCount++
 		}
 	}
-	return s.isComplete
+	return chunkCount
 }
 
 // A source is a pack or an inline chunk that a compaction can replace.
@@ -166,7 +169,7 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 	// A lost pack may be partly readable, and a backup may have it. It stays while a retained chunk is nowhere else.
 	if len(lost) > 0 && marks.isFullyClaimed() {
 		selected = append(selected, lost...)
-	} else {
+	} else if !p.hasOnlyRetainedChunks(lost, marks) {
 		isMember := func(shard *pb.Shard) bool {
 			return redundancy.FindMember(p.replica.GetMembership(), shard.GetNodeId()) != nil
 		}
@@ -206,6 +209,16 @@ func (p *pass) planCompaction(ctx context.Context, marks *markSet) ([][]*source,
 		}
 		return size
 	})...), nil
+}
+
+// hasOnlyRetainedChunks reports whether the packs in lost, whose indexes are unreadable, provably have no purged chunk.
+// In a self-contained inventory they have every unclaimed chunk, so with equal counts they have no other.
+func (p *pass) hasOnlyRetainedChunks(lost []*source, marks *markSet) bool {
+	chunkCount := 0
+	for _, s := range lost {
+		chunkCount += int(s.pack.GetPack().GetChunkCount())
+	}
+	return len(lost) == 0 || p.inventory.IsSelfContained && marks.isComplete && marks.countUnclaimed() == chunkCount
 }
 
 // measurePack claims the pack's chunks. It divides each frame's compressed size among its chunks by their sizes.

@@ -118,6 +118,8 @@ type Inventory struct {
 	PurgeIndex   uint64
 	Packs        []*pb.PackRecord
 	InlineChunks []InlineChunk
+	// IsSelfContained says that each chunk of the workspace's own rows is in Packs or InlineChunks, because it has no base and no open stage.
+	IsSelfContained bool
 }
 
 // InlineChunk describes a chunk that is stored in the replicated state.
@@ -142,6 +144,7 @@ func (v *View) ReadInventory(workspaceID id.Workspace) (_ *Inventory, err error)
 	}
 	index := v.getGlobal().Index
 	inventory := &Inventory{Index: index, SweepIndex: index + 1, CompactionEpoch: workspace.CompactionEpoch, PurgeIndex: v.getPendingPurgeIndex(workspace.Id)}
+	inventory.IsSelfContained = len(workspace.Stages) == 0 && len(v.listChunkOwners(workspaceID)) == 1
 	if len(workspace.Stages) > 0 {
 		inventory.SweepIndex = workspace.Stages[0].Number
 	}
