@@ -459,6 +459,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Suggested fix:** None: accepting those files would also commit torn ones.
 - **Test:** `TestUpgradeAfterACleanRebootRefusesAnEmptyFile` in `test/fault`, as an expected failure.
 
+### [A lost pack of the source keeps the purge of a `commit --to-fork` pending](bugs/lost-source-pack-blocks-a-fork-purge.md)
+
+- **Trigger:** After `declare-lost`, the source needs a lost pack that has a shard left. The source is a fork, or a lost pack has content that was collected or written again. `remaining` lists every node, also if none has the fork's content.
+- **Cause:** The purge waits for the erasure of the mount's uploads to the source, and the lost pack may be one (Q5).
+- **Why no fix:** The pack's index is unreadable, and its chunk count proves nothing in these cases.
+- **Test:** `TestForkPurgeWaitsForALostSourcePackWithAnUnrelatedDeadChunk` in `internal/storage/gc`, as an expected failure.
+
 ### [After `declare-lost`, uploads fail until a node is added](bugs/leaving-survivor-accepts-no-pack.md)
 
 - **Trigger:** Every survivor was being removed. Uploads exit 75.
@@ -523,6 +530,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A `KeyboardInterrupt` in the instructions that return from Python's `run` [has no `committed_generation`](bugs/interrupted-run-hid-its-commit.md).
 - The failed unmount of a Python `with` block [has no `committed_generation`](bugs/block-exit-hid-a-commit.md) for a commit through `client.commit(path)` or another process.
 - A compaction whose sender or holder runs an earlier release [can store purged content](bugs/compaction-stores-purged-content.md) until that holder's next sweep.
+- The removal of a node that died while joining a leaving survivor [waits if it has the only copy of a pack](bugs/dead-joining-member-beside-a-leaving-survivor.md). Restart it, or run `declare-lost` for it.
 - If a second `declare-lost` loses a purge, later backups [lack a lost pack's purged chunks](bugs/new-backup-kept-purged-content.md), and do not list that pack as lost.
 - While only storage nodes of an earlier release answer, a write of lost content [is acknowledged without its repair](bugs/earlier-leader-hides-a-loss.md). That lasts until the first response of [an upgraded node that was silent](bugs/each-mount-waited-during-an-upgrade.md), if it takes over 0.2 s.
 - In a merge, deleting a file and writing a new one at the other side's target [counts as the same move](bugs/merge-dropped-one-of-two-moved-files.md), with a rewrite.
