@@ -263,6 +263,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** A read that refused every absent key would fail the commits that are pending. `run --request-id KEY -- true` gives a final answer.
 - **Test:** `TestLogLacksAPendingCommitThatIsAppliedLater` in `test/knownbugs`, as an expected failure.
 
+### [After a loss, a repeated commit creates a deleted fork again](bugs/repeat-recreates-a-deleted-fork.md)
+
+- **Trigger:** `commit --to-fork` without a request ID exits 76 and is applied. The fork survives `declare-lost`, and is then deleted or purged. The repeat creates it again.
+- **Cause:** The stored outcome identifies the fork only by its name, and a free name counts as a lost fork.
+- **Why no fix:** It needs the fork's ID in the stored outcome, and a record of its deletion. That was not tried.
+- **Test:** `TestRepeatRecreatesADeletedForkAfterALoss` in `test/backup`, as an expected failure.
+
 ### [A request ID is accepted after its conflict](bugs/conflict-without-its-generation-leaves-a-key-unused.md)
 
 - **Trigger:** A commit with preconditions exits 76 before storage judges it. The mount is rebased, and its former generation is collected or purged. The repeat exits 3, and another mount's commit with that ID exits 0.
@@ -506,7 +513,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
 - After the loss of [a commit from before a rebase](bugs/rebased-lost-commit-is-reported-saved.md), every path that differs in the head conflicts.
 - `mounts` and `unmount --discard` [describe a lost commit's unreported result](bugs/repeat-reported-a-lost-commit.md) until the next commit or rebase.
-- After a loss and the end of a mount's pin, [a repeat](bugs/repeat-reported-a-lost-commit.md) counts a collected commit, an expired key and a deleted fork as lost, and creates that fork again.
+- After a loss and the end of a mount's pin, [a repeat](bugs/repeat-reported-a-lost-commit.md) counts a collected commit and an expired key as lost.
 - A path that an earlier release merged [conflicts beside any lost commit](bugs/lost-commit-check-chose-wrong-paths.md).
 - The conflict of [preconditions from before a rebase](bugs/rebased-preconditions-named-no-path.md) leaves its key unused if the mount cannot be read. At format version 1 it always does, as does that of [an undone replayed change](bugs/reverted-replay-leaves-its-key-unused.md).
 - An append, rename or `chmod` [confirms a torn file](bugs/torn-uncommitted-edit-is-committed.md) after an interrupted live rebase, or together with a read on a file system without `FS_NOATIME_FL`. So does a truncation to any length.
