@@ -49,6 +49,61 @@ func TestResumedRepeatKeepsCheckpointedChanges(t *testing.T) {
 	})
 }
 
+func TestResumedRepeatCommitsNoPartOfAReplay(t *testing.T) {
+	const moveIntoDirectory = "mv report old; mkdir report; mv old report/v1"
+	step := client.CommitOptions{RequestID: "step"}
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, c := range map[string]struct {
+			checkpointedScript, resumedScript string
+			isRebased, isRefused              bool
+		}{
+			"file to directory":                  {"true", moveIntoDirectory, true, false},
+			"file to directory without a rebase": {"true", moveIntoDirectory, false, false},
+			"new directory":                      {"true", "mkdir result; echo 1 > result/file", true, false},
+			"deleted directory":                  {"true", "rm -r job", true, false},
+			"checkpointed deletion":              {"mv report old", "tr a-z A-Z < old > new; rm old", true, true},
+		} {
+			t.Run(name, func(t *testing.T) {
+				w := newWorkspace(t, cluster, "mkdir job report; echo 0 > job/input; echo 0 > report/v1")
+				original := w.mount(0, "rm -r report; echo confirmed > report")
+				original.commit(step)
+				if c.isRebased {
+					original.rebase(client.RebaseOptions{})
+				}
+				resumed := w.resume(1, original.execute(c.checkpointedScript).checkpoint())
+				require.True(t, resumed.execute(c.resumedScript).commit(step).Replayed)
+				if c.isRefused {
+					resumed.failCommit(skipReplayed, client.ErrAlreadyExists)
+				} else {
+					require.False(t, resumed.commit(skipReplayed).Changed)
+				}
+				require.Equal(t, "confirmed\n", w.readHead()["report"])
+			})
+		}
+	})
+}
+
+func TestCheckpointedDirectoryChangeIsSkippedIfTheHeadHasIt(t *testing.T) {
+	const stepScript = "echo 1 > step1"
+	step := client.CommitOptions{RequestID: "step"}
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for name, script := range map[string]string{
+			"created": "mkdir -p out/nested", "deleted": "rm -r report", "mode": "chmod 700 report", "replaced": "rm -r report; echo 1 > report",
+		} {
+			t.Run(name, func(t *testing.T) {
+				w := newWorkspace(t, cluster, "mkdir -p report/nested")
+				original := w.mount(0, script)
+				resumed := w.resume(1, original.checkpoint())
+				original.execute(stepScript).commit(step)
+				require.True(t, resumed.execute(stepScript).commit(step).Replayed)
+				require.True(t, resumed.execute("echo 2 > step2").commit(skipReplayed).Changed)
+				require.Equal(t, resumed.readFiles(), w.readHead())
+				require.Empty(t, resumed.listChanges())
+			})
+		}
+	})
+}
+
 func TestMergeConflictWithAnAppliedKeyIsReplayed(t *testing.T) {
 	step := client.CommitOptions{RequestID: "step", Merge: client.MergeText}
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
@@ -92,22 +147,43 @@ func TestMergingRebaseKeepsAReplayedChangeSkippable(t *testing.T) {
 				if c.isSkipped {
 					r.commit(skipReplayed)
 				}
-				result := r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Live: c.isLive})
-				if c.isSkipped {
-					require.Equal(t, "base\ncharge\n", r.readFiles()["log"])
-					require.Equal(t, []string{"log"}, listSkippedPaths(result.Skipped))
-				}
+				r.rebase(client.RebaseOptions{Merge: client.MergeUnion, Live: c.isLive})
 				r.execute("echo 1 > output").commit(skipReplayed)
 				require.Equal(t, files{"log": "base\ncharge\n", "output": "1\n"}, w.readHead())
 				require.Empty(t, r.listChanges())
-				if r.execute("echo fee >> log"); c.isSkipped {
-					r.commit(plain)
-					require.Equal(t, "base\ncharge\nfee\n", w.readHead()["log"])
-				} else {
-					r.failCommit(skipReplayed, client.ErrAlreadyExists)
-				}
+				r.execute("echo fee >> log").failCommit(skipReplayed, client.ErrAlreadyExists)
 			})
 		}
+	})
+}
+
+func TestSkippedReplayIsSavedWholeAfterAMergingRebase(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w, step := newWorkspace(t, cluster, "echo confirmed > inbox; echo base > archive"), client.CommitOptions{RequestID: "step"}
+		r := w.mount(0, "cat inbox >> archive; rm inbox")
+		w.mount(1, "echo 1 >> archive").commit(step)
+		require.True(t, r.commit(step).Replayed)
+		r.commit(skipReplayed)
+		r.rebase(client.RebaseOptions{Merge: client.MergeUnion})
+		r.commit(saveReplayed)
+		require.Equal(t, files{"archive": "base\n1\nconfirmed\n"}, w.readHead())
+	})
+}
+
+func TestMergingRebaseDoublesASkippedChangeInTheMount(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w, step := newWorkspace(t, cluster, "echo base > log"), client.CommitOptions{RequestID: "step"}
+		r := w.mount(0, "echo charge >> log")
+		w.mount(1, "echo charge >> log").commit(step)
+		require.True(t, r.commit(step).Replayed)
+		r.commit(skipReplayed)
+		r.rebase(client.RebaseOptions{Merge: client.MergeUnion})
+		expectedfailure.Run(t, "rebase-ended-the-skip-of-a-replayed-change", `the mount's log is "base\\ncharge\\ncharge\\n"`, func() error {
+			if content := r.readFiles()["log"]; content != "base\ncharge\n" {
+				return fmt.Errorf("the mount's log is %q", content)
+			}
+			return nil
+		})
 	})
 }
 

@@ -97,8 +97,6 @@ type merger struct {
 	readTheirs func(context.Context, manifest.Entry) ([]byte, error)
 	// choices holds the --ours and --theirs paths. The nearest one at or above a path decides.
 	choices map[string]side
-	// isCommit is false for a rebase. A commit has left out the replayed changes that it skips before it merges.
-	isCommit bool
 
 	// entries go on top of head.
 	entries map[string]manifest.Entry
@@ -203,9 +201,6 @@ func (m *merger) mergeChange(ctx context.Context, c change) error {
 		m.unresolved[path] = "changed here and deleted upstream"
 	case c.after.Kind != manifest.File || upstream.Kind != manifest.File:
 		m.unresolved[path] = "the two sides differ in type, mode or link target"
-	case !m.isCommit && m.isSkippedReplay(c.after): // upstream has this work from the key's first commit.
-		delete(m.entries, path)
-		m.skipped = append(m.skipped, &pb.SkippedPath{Path: []byte(path), Reason: reasonReplayed})
 	default:
 		return m.mergeFile(ctx, c, upstream)
 	}

@@ -221,7 +221,6 @@ func (l *mergeLoop) mergeWithHead(ctx context.Context, head *headReading) (*merg
 		content, err := l.readStored(ctx, entry, head.index, head.chunks)
 		return content, markHeadMoved(err)
 	})
-	m.isCommit = true
 	for change := range l.changes.all() {
 		switch path := change.after.Path; {
 		case l.isGitChange(change):

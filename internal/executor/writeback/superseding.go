@@ -121,10 +121,15 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 	// A resumed mount can repeat the last commit of its original.
 	isOwnCommit := response.GetChanged() && response.GetGeneration() == l.getLastOwnGeneration()
 	hasOwnSavedPaths := isOwnCommit && l.state.GetLastGeneration() != 0 // A plain rebase discards them.
+	hasResumedOverwrite := false
 	err := l.forEachPendingChange(func(entry manifest.Entry) {
-		saved, digest := l.saved[entry.Path], computeChangeDigest(entry)
-		if isOwnCommit && (digest == saved.resumedDigest || entry.Kind == manifest.Directory || l.savedTree.Get(entry.Path).Kind == manifest.Directory) {
-			return // The original made this change after that commit, or it concerns a directory, which nothing can double.
+		saved, before, digest := l.saved[entry.Path], l.savedTree.Get(entry.Path), computeChangeDigest(entry)
+		if isOwnCommit && digest == saved.resumedDigest {
+			hasResumedOverwrite = hasResumedOverwrite || before.Exists() && before.Kind != manifest.Directory
+			return // The original made this change after that commit.
+		}
+		if hasOwnSavedPaths && (before.Kind == manifest.Directory || entry.Kind == manifest.Directory && !before.Exists()) {
+			return // Nothing can double this change of a directory, and it deletes no file.
 		}
 		isCovered[entry.Path], hasNewChange, latestDigests[digest[:pathDigestBytes]] = true, true, digest
 		// A checkpointed change can hold other work than that of this key, as can a path that the mount's own commit lacks.
@@ -140,6 +145,9 @@ func (l *CommitState) addSuperseding(response *pb.CommitResponse) (*pb.CommitOut
 		if latest, isReplayed := latestDigests[string(digest[:pathDigestBytes])]; !isReplayed || latest == string(digest) {
 			outcome.SkippableDigests = append(outcome.SkippableDigests, digest)
 		}
+	}
+	if hasResumedOverwrite && !hasOwnSavedPaths {
+		outcome.SkippableDigests = nil // The next commit deletes or overwrites a file, whose only copy can be at a covered path.
 	}
 	slices.SortFunc(outcome.SkippableDigests, slices.Compare)
 	outcome.SkippableDigests = slices.CompactFunc(outcome.SkippableDigests, slices.Equal)
@@ -239,13 +247,31 @@ func (l *CommitState) isSkippableReplay(entry manifest.Entry) bool {
 	return found
 }
 
-// isSkippedReplay reports whether entry is a replayed change that a commit of the whole mount has skipped.
-func (l *CommitState) isSkippedReplay(entry manifest.Entry) bool {
-	outcome := l.state.GetSuperseding()
-	_, isCovered := slices.BinarySearchFunc(outcome.GetResponse().GetSkipped(), entry.Path, func(covered *pb.SkippedPath, path string) int {
-		return cmp.Compare(string(covered.GetPath()), path)
-	})
-	return isCovered && outcome.GetIsSkipped() && l.isSkippableReplay(entry)
+// markCommittedDirectories makes each replayed change of a directory skippable that came from a checkpoint, and whose result the head has.
+func (c *commit) markCommittedDirectories(ctx context.Context) error {
+	isCovered := listCoveredPaths(c.state.GetSuperseding())
+	var paths []string
+	for change := range c.changes.all() {
+		path := change.after.Path
+		if isCovered[path] && change.isDirectory() && c.saved[path].resumedDigest == computeChangeDigest(change.after) && !c.isSkippableReplay(change.after) {
+			paths = append(paths, path)
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	head, err := c.readHead(ctx, paths)
+	if err != nil {
+		return err
+	}
+	outcome := proto.CloneOf(c.state.GetSuperseding())
+	for _, path := range paths {
+		if entry := c.capture.Tree.Get(path); entry.HasSameContent(head.entries[path].entry) {
+			outcome.SkippableDigests = append(outcome.SkippableDigests, []byte(computeChangeDigest(entry)))
+		}
+	}
+	slices.SortFunc(outcome.SkippableDigests, slices.Compare)
+	return c.storeSuperseding(outcome)
 }
 
 func addReplayedPaths(skipped []*pb.SkippedPath, replayed changeList) []*pb.SkippedPath {
@@ -320,6 +346,9 @@ func (c *commit) resolveReplayedChanges(ctx context.Context) error {
 	}
 	mode := c.request.GetReplayedChanges()
 	if err := c.removeUndoneChanges(ctx); err != nil || c.state.GetSuperseding() == nil || mode == pb.ReplayedChanges_REPLAYED_CHANGES_SAVE {
+		return err
+	}
+	if err := c.markCommittedDirectories(ctx); err != nil {
 		return err
 	}
 	outcome := c.state.GetSuperseding()
