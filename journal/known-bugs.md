@@ -172,6 +172,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** An append, `touch -a` and `chmod` leave the same metadata, and must confirm the file.
 - **Test:** `TestAppendAndCopiedTimesConfirmATornFile` in `test/fault`, as an expected failure.
 
+### [A merging rebase doubles a skipped replayed change in the mount](bugs/rebase-ended-the-skip-of-a-replayed-change.md)
+
+- **Trigger:** An append is replayed and skipped. After a rebase under `union`, the run reads that line twice. Commits still skip the file, and refuse it if the run edits it again.
+- **Cause:** The rebase merges the change with the key's first commit, which has the same work.
+- **Why no fix:** An attempt took the head's version of such files. `--replayed-changes=save` then committed the replay's other changes without them, which lost content.
+- **Test:** `TestMergingRebaseDoublesASkippedChangeInTheMount` in `test/writeback`, as an expected failure.
+
 ### [A stale build output looks current](bugs/stale-outputs-look-current.md)
 
 - **Trigger:** A script's undeclared output is committed beside another run's change of its input.
@@ -508,6 +515,7 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - A checkpointed file can be committed twice if it [replaced a directory](bugs/checkpointed-file-over-a-directory-is-doubled.md) in an earlier release's checkpoint, or if [its deletion was collected](bugs/collected-deletion-lets-a-checkpointed-file-return.md) and an earlier release's storage node answers.
 - A checkpointed file's [rename is not followed](bugs/renamed-checkpointed-change-is-committed-twice.md) if it was empty, or an earlier release made the checkpoint. Of several equal files, only the first counts as a former path.
 - A resumed repeat [can drop or refuse checkpointed work](bugs/resumed-repeat-marked-checkpointed-work.md) after an earlier release's rebase or checkpoint.
+- `--replayed-changes=skip` [refuses a checkpointed directory](bugs/checkpointed-directory-failed-a-resumed-run.md) that the key's first commit saved, if a later commit deleted or changed it.
 - `--replayed-changes=skip` [refuses a merged file](bugs/rebase-ended-the-skip-of-a-replayed-change.md) if the executor died at the end of the live rebase that merged it.
 - A [superseded result](bugs/empty-commit-reported-a-superseded-result.md) stays while a third request is open.
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
