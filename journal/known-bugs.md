@@ -519,7 +519,8 @@ The fixed bugs' files name what each fix does not cover. These cases break no pr
 - `--replayed-changes=skip` [refuses a merged file](bugs/rebase-ended-the-skip-of-a-replayed-change.md) if the executor died at the end of the live rebase that merged it.
 - A [superseded result](bugs/empty-commit-reported-a-superseded-result.md) stays while a third request is open.
 - A mount [counts its lost commit as saved](bugs/lost-commit-was-reported-saved.md) at format version 1, where `declare-lost` [refuses no earlier mount](bugs/release-bugs-during-an-upgrade.md).
-- After the loss of [a commit from before a rebase](bugs/rebased-lost-commit-is-reported-saved.md), every path that differs in the head conflicts.
+- After the loss of [a commit from before a rebase](bugs/rebased-lost-commit-is-reported-saved.md), every path that the mount has ever committed conflicts if it differs in the head.
+- A mount [without a recorded fence index](bugs/expired-lease-reverted-other-commits.md) counts its collected commits as lost once its lease has expired, even if the loss preceded it.
 - `mounts` and `unmount --discard` [describe a lost commit's unreported result](bugs/repeat-reported-a-lost-commit.md) until the next commit or rebase.
 - After a loss and the end of a mount's pin, [a repeat](bugs/repeat-reported-a-lost-commit.md) counts a collected commit and an expired key as lost.
 - A path that an earlier release merged [conflicts beside any lost commit](bugs/lost-commit-check-chose-wrong-paths.md).

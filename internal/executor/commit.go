@@ -238,6 +238,7 @@ func (s *service) Rebase(ctx context.Context, request *pb.RebaseRequest) (*pb.Re
 	}
 	record := proto.CloneOf(m.record)
 	record.InheritedDamage = "" // PlanRebase refuses the changes that it concerns.
+	record.CommittedPathHashes = m.commitState.ListCommittedPathHashes()
 	if record.HasReadFailed, err = s.findReadFailure(ctx, m.record); err != nil {
 		return nil, err
 	}

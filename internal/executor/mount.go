@@ -180,6 +180,13 @@ func getRootID(workspace *pb.WorkspaceInfo) id.Workspace {
 // openInstance pins a generation, completes record with it, and brings it into the cache.
 func (s *service) openInstance(ctx context.Context, record *pb.LocalMount, open *pb.OpenMount) (*instance, error) {
 	open.Labels, open.ReplacedMountId = record.GetLabels(), record.GetId() // Only the record of a rebase has an ID yet.
+	if s.storage.MayHaveLostChunks() && !record.GetReadOnly() {
+		fenceIndex, err := s.storage.QueryFenceIndex(ctx) // It precedes openPin, so that every loss after the pin changes it.
+		if err != nil {
+			return nil, err
+		}
+		record.FenceIndex = fenceIndex
+	}
 	finishPinning, err := s.mounting.admit(ctx)
 	if err != nil {
 		return nil, err

@@ -73,6 +73,7 @@ func (s *service) resumeCheckpoint(ctx context.Context, next *instance, checkpoi
 	}
 	record, description := next.record, plan.Description
 	record.Workspace.Rules, record.HasReadFailed, record.InheritedDamage = description.GetRules(), description.GetHasReadFailed(), description.GetBaseDamage()
+	record.CommittedPathHashes = description.GetCommittedPathHashes()
 	record.MovedBytes, record.ExemptFiles = snapshot.CountMovedBytes(next.view.Tree(), plan.Changes, description.GetExemptFiles())
 	next.commitState.SetBase(next.getBase())
 	resuming := proto.CloneOf(record)

@@ -6,6 +6,6 @@
 - **Cause:** A rebase replaces the commit state, so [the check for lost commits](lost-commit-was-reported-saved.md) had no commit to look for.
 - **Fix:** A rebase keeps the generation and the mount ID of the last commit. That commit counts as lost if storage has neither it nor the mount's base.
 - **Cost:** One more synced write in each rebase of a mount that has committed; not measured. In a cluster that has recovered from a loss, its `unmount` needs storage after a rebase too.
-  The paths of those commits are not kept, so after their loss every path that differs in the head conflicts, also one that only other writers changed.
+  After such a loss, [every path that the mount has ever committed](expired-lease-reverted-other-commits.md) conflicts if it differs in the head.
 - **Limits:** An earlier release's rebase kept no such record. Its mount cannot be told from one that never committed, and no fix was tried.
 - **Tests:** `TestMountKeepsTheFilesOfALostCommitAfterARebase` and, as an expected failure, `TestUnmountDeletesALostCommitThatAnEarlierReleaseRebased` in `test/backup`.

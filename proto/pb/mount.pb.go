@@ -75,8 +75,12 @@ type LocalMount struct {
 	Cgroup []byte `protobuf:"bytes,40,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	// As in MountRequest.
 	ReservationId []byte `protobuf:"bytes,70,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// GlobalRecord.fence_index before the pin was opened. It is unset unless the executor knew of an earlier loss.
+	FenceIndex *uint64 `protobuf:"varint,90,opt,name=fence_index,json=fenceIndex,proto3,oneof" json:"fence_index,omitempty"`
+	// The sorted hashes of the paths that the mount committed before its last plain rebase.
+	CommittedPathHashes []uint64 `protobuf:"fixed64,91,rep,packed,name=committed_path_hashes,json=committedPathHashes,proto3" json:"committed_path_hashes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LocalMount) Reset() {
@@ -343,6 +347,20 @@ func (x *LocalMount) GetCgroup() []byte {
 func (x *LocalMount) GetReservationId() []byte {
 	if x != nil {
 		return x.ReservationId
+	}
+	return nil
+}
+
+func (x *LocalMount) GetFenceIndex() uint64 {
+	if x != nil && x.FenceIndex != nil {
+		return *x.FenceIndex
+	}
+	return 0
+}
+
+func (x *LocalMount) GetCommittedPathHashes() []uint64 {
+	if x != nil {
+		return x.CommittedPathHashes
 	}
 	return nil
 }
@@ -672,9 +690,11 @@ type CheckpointDescription struct {
 	ExemptFiles map[string]int64 `protobuf:"bytes,9,rep,name=exempt_files,json=exemptFiles,proto3" json:"exempt_files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Layouts     []*FileLayout    `protobuf:"bytes,30,rep,name=layouts,proto3" json:"layouts,omitempty"`
 	// The LocalMount.id of the original mount. Earlier releases omit it.
-	MountId       []byte `protobuf:"bytes,31,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MountId []byte `protobuf:"bytes,31,opt,name=mount_id,json=mountId,proto3" json:"mount_id,omitempty"`
+	// As in LocalMount.
+	CommittedPathHashes []uint64 `protobuf:"fixed64,40,rep,packed,name=committed_path_hashes,json=committedPathHashes,proto3" json:"committed_path_hashes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CheckpointDescription) Reset() {
@@ -780,6 +800,13 @@ func (x *CheckpointDescription) GetLayouts() []*FileLayout {
 func (x *CheckpointDescription) GetMountId() []byte {
 	if x != nil {
 		return x.MountId
+	}
+	return nil
+}
+
+func (x *CheckpointDescription) GetCommittedPathHashes() []uint64 {
+	if x != nil {
+		return x.CommittedPathHashes
 	}
 	return nil
 }
@@ -906,6 +933,8 @@ type CommitOutcome struct {
 	IsSkipped bool `protobuf:"varint,6,opt,name=is_skipped,json=isSkipped,proto3" json:"is_skipped,omitempty"`
 	// Has only the preconditions of the request. It is unset if they are unknown.
 	Preconditions *CommitRequest `protobuf:"bytes,7,opt,name=preconditions,proto3" json:"preconditions,omitempty"`
+	// As in CommitRequest. Earlier releases omit it.
+	Paths         [][]byte `protobuf:"bytes,8,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +1014,13 @@ func (x *CommitOutcome) GetIsSkipped() bool {
 func (x *CommitOutcome) GetPreconditions() *CommitRequest {
 	if x != nil {
 		return x.Preconditions
+	}
+	return nil
+}
+
+func (x *CommitOutcome) GetPaths() [][]byte {
+	if x != nil {
+		return x.Paths
 	}
 	return nil
 }
@@ -1381,8 +1417,7 @@ var File_mount_proto protoreflect.FileDescriptor
 
 const file_mount_proto_rawDesc = "" +
 	"\n" +
-	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xb7\n" +
-	"\n" +
+	"\vmount.proto\x12\tsnapws.v1\x1a\rcommand.proto\x1a\fcommon.proto\x1a\x0eexecutor.proto\"\xa1\v\n" +
 	"\n" +
 	"LocalMount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -1429,13 +1464,17 @@ const file_mount_proto_rawDesc = "" +
 	"\x10inherited_damage\x186 \x01(\tR\x0finheritedDamage\x12\x17\n" +
 	"\acall_id\x187 \x01(\tR\x06callId\x12\x16\n" +
 	"\x06cgroup\x18( \x01(\fR\x06cgroup\x12%\n" +
-	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x1a9\n" +
+	"\x0ereservation_id\x18F \x01(\fR\rreservationId\x12$\n" +
+	"\vfence_index\x18Z \x01(\x04H\x00R\n" +
+	"fenceIndex\x88\x01\x01\x122\n" +
+	"\x15committed_path_hashes\x18[ \x03(\x06R\x13committedPathHashes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x91\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x0e\n" +
+	"\f_fence_index\"\x91\x04\n" +
 	"\tSavedPath\x12&\n" +
 	"\x05entry\x18\x01 \x01(\v2\x10.snapws.v1.EntryR\x05entry\x12'\n" +
 	"\x0fbase_generation\x18\x02 \x01(\x04R\x0ebaseGeneration\x12\x1a\n" +
@@ -1467,7 +1506,7 @@ const file_mount_proto_rawDesc = "" +
 	"page_count\x18\x04 \x01(\rR\tpageCount\x12 \n" +
 	"\fis_time_only\x18\n" +
 	" \x01(\bR\n" +
-	"isTimeOnly\"\xde\x04\n" +
+	"isTimeOnly\"\x92\x05\n" +
 	"\x15CheckpointDescription\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.snapws.v1.EntryR\achanges\x12*\n" +
 	"\x05rules\x18\x02 \x01(\v2\x14.snapws.v1.PathRulesR\x05rules\x12,\n" +
@@ -1482,7 +1521,8 @@ const file_mount_proto_rawDesc = "" +
 	"torn_paths\x18\b \x03(\fR\ttornPaths\x12T\n" +
 	"\fexempt_files\x18\t \x03(\v21.snapws.v1.CheckpointDescription.ExemptFilesEntryR\vexemptFiles\x12/\n" +
 	"\alayouts\x18\x1e \x03(\v2\x15.snapws.v1.FileLayoutR\alayouts\x12\x19\n" +
-	"\bmount_id\x18\x1f \x01(\fR\amountId\x1a>\n" +
+	"\bmount_id\x18\x1f \x01(\fR\amountId\x122\n" +
+	"\x15committed_path_hashes\x18( \x03(\x06R\x13committedPathHashes\x1a>\n" +
 	"\x10ExemptFilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"?\n" +
@@ -1493,7 +1533,7 @@ const file_mount_proto_rawDesc = "" +
 	"\x11DirectoryLocation\x12\x1d\n" +
 	"\n" +
 	"saved_path\x18\x01 \x01(\fR\tsavedPath\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\fR\x04path\"\xb4\x02\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\"\xca\x02\n" +
 	"\rCommitOutcome\x12\x1f\n" +
 	"\vrequest_key\x18\x01 \x01(\tR\n" +
 	"requestKey\x125\n" +
@@ -1503,7 +1543,8 @@ const file_mount_proto_rawDesc = "" +
 	"\x11skippable_digests\x18\x05 \x03(\fR\x10skippableDigests\x12\x1d\n" +
 	"\n" +
 	"is_skipped\x18\x06 \x01(\bR\tisSkipped\x12>\n" +
-	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\"\xb6\x02\n" +
+	"\rpreconditions\x18\a \x01(\v2\x18.snapws.v1.CommitRequestR\rpreconditions\x12\x14\n" +
+	"\x05paths\x18\b \x03(\fR\x05paths\"\xb6\x02\n" +
 	"\vOpenRequest\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.snapws.v1.CommitRequestR\arequest\x12)\n" +
 	"\x10shown_generation\x18\x02 \x01(\x04R\x0fshownGeneration\x12,\n" +
@@ -1640,6 +1681,7 @@ func file_mount_proto_init() {
 	file_command_proto_init()
 	file_common_proto_init()
 	file_executor_proto_init()
+	file_mount_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -180,16 +180,67 @@ func TestMountKeepsTheFilesOfALostCommitAfterARebase(t *testing.T) {
 			f.rebaseMount(directory, client.RebaseOptions{})
 		}
 		f.DeclareLost()
-		f.commitScript(f.createMount(), "echo 2 >other")
+		f.commitScript(f.createMount(), "echo 2 >other; echo 3 >stored")
 
 		_, err := f.executor.Commit(ctx, lost, client.CommitOptions{})
 		require.ErrorIs(t, err, client.ErrBaseExpired)
 		require.ErrorIs(t, f.executor.Unmount(ctx, lost, client.UnmountOptions{}), client.ErrBaseExpired)
 		require.NoError(t, f.executor.Unmount(ctx, stored, client.UnmountOptions{}))
-		require.Equal(t, []string{"new", "new/file", "other"}, f.listRebaseConflicts(lost))
-		f.rebaseMount(lost, client.RebaseOptions{Ours: []string{"new"}, Theirs: []string{"."}})
+		require.Equal(t, []string{"new", "new/file"}, f.listRebaseConflicts(lost))
+		f.rebaseMount(lost, client.RebaseOptions{Ours: []string{"."}})
 		f.commitScript(lost, "true")
-		require.Equal(t, "new/file:1\nother:2\nstored:0\n", f.runScript(f.createMount(), "grep -r . | sort"))
+		require.Equal(t, "new/file:1\nother:2\nstored:3\n", f.runScript(f.createMount(), "grep -r . | sort"))
 		require.NoError(t, f.executor.Unmount(ctx, lost, client.UnmountOptions{}))
 	})
+}
+
+func TestResumedMountKeepsOnlyItsOwnLostPathsFromBeforeARebase(t *testing.T) {
+	t.Parallel()
+	f := newLostCommitFixture(t, testcluster.Config{})
+	original := f.createMount()
+	f.stopSurvivor()
+	f.commitScript(f.createMount(), "mkdir parent")
+	f.rebaseMount(original, client.RebaseOptions{})
+	f.commitScript(original, "echo 1 >parent/rebased")
+	f.rebaseMount(original, client.RebaseOptions{})
+	resumed := f.resumeMount(original)
+	f.commitScript(resumed, "echo 2 >last")
+	f.DeclareLost()
+	f.commitScript(f.createMount(), "echo 3 >other")
+
+	f.rebaseMount(resumed, client.RebaseOptions{Ours: []string{"."}})
+	f.commitScript(resumed, "true")
+	require.Equal(t, "last:2\nother:3\nparent/rebased:1\n", f.runScript(f.createMount(), "grep -r . | sort"))
+}
+
+func TestCollectedCommitsAfterAnEarlierLossAreNotLost(t *testing.T) {
+	t.Parallel()
+	config := testcluster.Config{ExecutorCount: 2, StorageFlags: []string{"--retention", "1s", "--lease-ttl", "1h"}}
+	f, ctx := initLostCommitFixture(t, testcluster.Start(t, config)), t.Context()
+	f.stopSurvivor()
+	f.DeclareLost()
+	other, committed, rebased := f.createMount(), f.createMount(), f.createMount()
+	f.commitScript(committed, "echo 1 >committed")
+	f.commitScript(rebased, "echo 2 >rebased")
+	f.rebaseMount(rebased, client.RebaseOptions{})
+	f.commitScript(other, "echo 3 >other")
+
+	// No later call needs a lease.
+	f.Storage[0].SetFlag("--lease-ttl", "1s")
+	f.Storage[0].Restart()
+	f.Executors[0].Restart() // Otherwise storage extends its lease by the renewal interval of the earlier TTL.
+	f.Executors[0].Pause()
+	collector := f.Executors[1].Client
+	testcluster.WaitUntil(t, "only the head is retained", func() bool {
+		if _, err := collector.Collect(ctx, "ws"); err != nil {
+			return false
+		}
+		generations, err := collector.ReadLog(ctx, "ws", client.LogOptions{})
+		return err == nil && len(generations) == 1
+	})
+	f.Executors[0].Resume()
+
+	for _, directory := range []string{committed, rebased} {
+		assert.NoError(t, f.executor.Unmount(ctx, directory, client.UnmountOptions{}))
+	}
 }

@@ -156,6 +156,7 @@ func (l *CommitState) describeMount(ctx context.Context, capture *snapshot.Captu
 	for _, entry := range manifest.Diff(l.base.Tree(), capture.Tree) {
 		entries, description.Changes = append(entries, entry), append(description.Changes, entry.ToProto())
 	}
+	description.CommittedPathHashes = l.record.GetCommittedPathHashes()
 	description.Layouts = capture.ListFileLayouts(entries)
 	for _, path := range capture.TornPaths {
 		description.TornPaths = append(description.TornPaths, []byte(path))

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
 	"github.com/quillfern/snapws/internal/executor/mountstore"
 	"github.com/quillfern/snapws/internal/format"
+	"github.com/quillfern/snapws/internal/format/chunk"
 	"github.com/quillfern/snapws/internal/format/manifest"
 	"github.com/quillfern/snapws/proto/pb"
 	"github.com/quillfern/snapws/proto/pb/pbconnect"
@@ -23,7 +25,7 @@ import (
 const reasonLostCommit = "storage recovered from a loss, and the executor cannot tell whether this mount's commit of the path was lost or superseded: " +
 	"compare both versions before choosing, because --ours overwrites what other writers have committed"
 
-// mayHaveLostCommits reports whether storage has recovered from a loss, and the mount's pin has ended.
+// mayHaveLostCommits reports whether the mount's pin has ended, and storage has recovered from a loss that is not known to precede the pin.
 func (l *CommitState) mayHaveLostCommits(ctx context.Context) (bool, error) {
 	if !l.storage.MayHaveLostChunks() {
 		return false, nil
@@ -32,10 +34,17 @@ func (l *CommitState) mayHaveLostCommits(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	_, err := Read(ctx, l.Writer, pbconnect.StorageServiceClient.ReadHead, &pb.ReadHeadRequest{MountId: l.mountID.Bytes()})
-	if apierror.HasCode(err, apierror.BaseExpired) {
+	if !apierror.HasCode(err, apierror.BaseExpired) {
+		return false, err
+	}
+	if l.record.FenceIndex == nil {
 		return true, nil
 	}
-	return false, err
+	fenceIndex, err := l.storage.QueryFenceIndex(ctx)
+	if err != nil {
+		return false, err
+	}
+	return fenceIndex == nil || *fenceIndex != l.record.GetFenceIndex(), nil
 }
 
 // findLastStoredCommit returns the generation after which storage has no commit of the mount. That is its last commit unless one is lost.
@@ -158,18 +167,42 @@ func (l *CommitState) CheckNoLostCommit(ctx context.Context) error {
 func (l *CommitState) listLostPaths(ctx context.Context, head manifest.Tree) ([]string, error) {
 	if isLost, err := l.isBaseCommitLost(ctx); err != nil {
 		return nil, err
-	} else if isLost { // The paths of the commits in the base are not recorded.
-		return slices.Collect(convertAll(listContentChanges(l.savedTree, head).all(), func(c change) string { return c.after.Path })), nil
+	} else if isLost {
+		hashes := l.ListCommittedPathHashes()
+		paths := slices.Collect(convertAll(listContentChanges(l.savedTree, head).all(), func(c change) string { return c.after.Path }))
+		return slices.DeleteFunc(paths, func(path string) bool {
+			_, isCommitted := slices.BinarySearch(hashes, hashCommittedPath(path))
+			return !isCommitted
+		}), nil
 	}
 	lastStored, err := l.findLastStoredCommit(ctx)
 	if err != nil || lastStored == l.state.GetLastGeneration() {
 		return nil, err
 	}
 	return slices.DeleteFunc(sortKeys(l.saved), func(path string) bool {
-		saved := l.saved[path]
-		mayBeLost := saved.commitGeneration > lastStored || saved.diverged && saved.commitGeneration == 0
-		return !mayBeLost || l.savedTree.Get(path).HasSameContent(head.Get(path))
+		return !l.saved[path].mayBeCommittedAfter(lastStored) || l.savedTree.Get(path).HasSameContent(head.Get(path))
 	}), nil
+}
+
+func (s savedPath) mayBeCommittedAfter(generation uint64) bool {
+	return s.commitGeneration > generation || s.diverged && s.commitGeneration == 0
+}
+
+// ListCommittedPathHashes returns the sorted hashes of the paths that the mount has committed, also before a rebase.
+func (l *CommitState) ListCommittedPathHashes() []uint64 {
+	hashes := slices.Clone(l.record.GetCommittedPathHashes())
+	for path, saved := range l.saved {
+		if saved.mayBeCommittedAfter(l.record.GetGeneration()) {
+			hashes = append(hashes, hashCommittedPath(path))
+		}
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}
+
+func hashCommittedPath(path string) uint64 {
+	digest := chunk.ComputeHash([]byte(path))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // revertSavedPaths returns saved with the entries of head at the sorted paths, so that the mount's versions are changes again.

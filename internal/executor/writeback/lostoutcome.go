@@ -22,7 +22,7 @@ func (l *CommitState) ReopenLostOutcome(ctx context.Context) error {
 	if state.Unreported = nil; state.OpenRequest == nil {
 		preconditions := outcome.GetPreconditions()
 		state.OpenRequest = &pb.OpenRequest{Request: &pb.CommitRequest{
-			RequestKey: outcome.GetRequestKey(), ToFork: outcome.GetToFork(),
+			RequestKey: outcome.GetRequestKey(), ToFork: outcome.GetToFork(), Paths: outcome.GetPaths(),
 			RequireHead: preconditions.GetRequireHead(), RequireUnchanged: preconditions.GetRequireUnchanged(),
 		}}
 		// Otherwise a rebase may have replaced the generation of the preconditions, and ShownGeneration 0 makes them conflict.

@@ -155,6 +155,7 @@ func (l *CommitState) finishPending(result *pb.Result) (*pb.CommitResponse, erro
 	outcome := &pb.CommitOutcome{RequestKey: command.GetRequestKey(), ToFork: command.GetCreateWorkspace().GetName()}
 	if request := l.state.GetOpenRequest().GetRequest(); request != nil {
 		outcome.Preconditions = &pb.CommitRequest{RequireUnchanged: request.GetRequireUnchanged(), RequireHead: request.GetRequireHead()}
+		outcome.Paths = request.GetPaths()
 	}
 	update := mountstore.Update{State: l.newState(), RequestKey: command.GetRequestKey()}
 	var err error

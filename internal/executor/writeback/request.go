@@ -305,7 +305,7 @@ func (l *CommitState) closeRequest(request *pb.CommitRequest, response *pb.Commi
 	}
 	earlier, needsAcknowledgement := state.Unreported, true
 	if state.OpenRequest = nil; response.GetReplayed() {
-		state.Unreported = &pb.CommitOutcome{RequestKey: request.GetRequestKey(), Response: response, ToFork: request.GetToFork()}
+		state.Unreported = &pb.CommitOutcome{RequestKey: request.GetRequestKey(), Response: response, ToFork: request.GetToFork(), Paths: request.GetPaths()}
 	} else if earlier != nil && request.GetRequestKey() == "" {
 		response = earlier.GetResponse()
 	} else {
