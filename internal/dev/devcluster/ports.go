@@ -1,11 +1,14 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/gofrs/flock"
@@ -23,11 +26,13 @@ const (
 
 func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
 
-// getClaimDirectory ignores TMPDIR, because all clusters of the user must agree on it.
-func getClaimDirectory() string { return "/tmp/snapws-ports-" + strconv.Itoa(os.Getuid()) }
+// claimDirectoryPrefix precedes a user ID. It ignores TMPDIR, because all clusters of the machine must agree on it.
+const claimDirectoryPrefix = "/tmp/snapws-ports-"
+
+func getClaimDirectory() string { return claimDirectoryPrefix + strconv.Itoa(os.Getuid()) }
 
 func allocatePorts(clusterDirectory string, count int) ([]int, error) {
-	if err := os.MkdirAll(getClaimDirectory(), 0o700); err != nil {
+	if err := os.MkdirAll(getClaimDirectory(), 0o755); err != nil { // Other users read the claims.
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(getClaimDirectory(), "lock"))
@@ -37,7 +42,7 @@ func allocatePorts(clusterDirectory string, count int) ([]int, error) {
 	defer lock.Close()
 	var ports []int
 	for _, base := range listPortBlocks() {
-		if len(ports) < count && claimBlock(base, clusterDirectory) {
+		if len(ports) < count && claimBlock(getClaimDirectory(), base, clusterDirectory) {
 			for offset := range blockSize {
 				ports = append(ports, base+offset)
 			}
@@ -68,8 +73,8 @@ func listPortBlocks() []int {
 }
 
 // claimBlock records a claim as a symbolic link to the cluster. A dangling link is a stale claim.
-func claimBlock(base int, clusterDirectory string) bool {
-	claim := filepath.Join(getClaimDirectory(), strconv.Itoa(base))
+func claimBlock(claimDirectory string, base int, clusterDirectory string) bool {
+	claim := filepath.Join(claimDirectory, strconv.Itoa(base))
 	if _, err := os.Stat(claim); err == nil {
 		return false
 	}
@@ -81,5 +86,27 @@ func claimBlock(base int, clusterDirectory string) bool {
 		_ = listener.Close()
 	}
 	_ = os.Remove(claim) // Symlink fails if a stale claim remains.
-	return os.Symlink(clusterDirectory, claim) == nil
+	if os.Symlink(clusterDirectory, claim) != nil {
+		return false
+	}
+	// Users share no lock. Each records its claim before this check, so at least one of two sees the other.
+	if isClaimedByAnotherUser(claim) {
+		_ = os.Remove(claim) // A remaining claim only leaves the block unused.
+		return false
+	}
+	return true
+}
+
+// isClaimedByAnotherUser reports whether another user has a claim of the same block that is not known to be stale.
+func isClaimedByAnotherUser(claim string) bool {
+	parent := filepath.Dir(filepath.Dir(claim))
+	names, _ := fs.Glob(os.DirFS(parent), filepath.Base(claimDirectoryPrefix)+"*") // The pattern is valid.
+	return slices.ContainsFunc(names, func(name string) bool {
+		path := filepath.Join(parent, name, filepath.Base(claim))
+		if _, err := os.Lstat(path); err != nil || path == claim {
+			return false
+		}
+		_, err := os.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	})
 }
