@@ -137,11 +137,11 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** Dropping its paths like other files would remove objects that the mount's later commits need, and G4 forbids dropping a ref that only one side has. A merge of refs by history was not tried.
 - **Test:** `TestTheirsKeepsACheckpointedGitBranch` in `test/writeback`, as an expected failure.
 
-### [Some checkpointed changes are committed twice if they are stashed during a rebase](bugs/rebase-hides-the-commit-of-a-stashed-change.md)
+### [A checkpointed change is committed twice if it is stashed during a rebase](bugs/rebase-hides-the-commit-of-a-stashed-change.md)
 
-- **Trigger:** One mount commits a checkpointed file, and a later commit deletes it. Another mount of that checkpoint moves the file out, rebases, moves it back and commits. The file is regenerable or in a Git directory, or that mount's executor restarted from a disk older than the checkpoint.
-- **Cause:** The rebase's check of stashed changes omits those paths, and their base is then newer than the other mount's commit (CP5).
-- **Why no fix:** Regenerable paths and Git directories have their own merges, and the paths of a forgotten change set are unknown. No fix was tried.
+- **Trigger:** One mount commits a checkpointed file, and a later commit deletes it. Another mount of that checkpoint moves the file out, rebases, moves it back and commits.
+- **Cause:** The rebase checks only current changes, and the path's base is then newer than the other mount's commit (CP5).
+- **Why no fix:** An attempt also checked the paths that have a change set and no change. A change set outlives a change that was undone for good, so an unrelated commit conflicted, and `--ours .` reverted it. The attempt was removed.
 - **Test:** `TestRebaseHidesTheCommitOfSomeStashedChanges` in `test/writeback`, as expected failures.
 
 ### [A recreated directory accepts a stale addition](bugs/recreated-directory-accepts-a-stale-addition.md)

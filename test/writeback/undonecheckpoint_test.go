@@ -143,25 +143,63 @@ func TestCheckpointedChangeOfTypeIsCommittedOnce(t *testing.T) {
 	})
 }
 
-func TestRebaseReportsTheCommitOfAStashedChange(t *testing.T) {
+func TestTheirsDoesNotDropBothNamesOfACheckpointedPath(t *testing.T) {
 	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		for _, isLive := range []bool{false, true} {
-			for expectedLog, options := range map[string]client.RebaseOptions{"0\nonce\n": chooseTheirs("."), "0\n": chooseOurs(".")} {
-				t.Run(fmt.Sprintf("live=%t, ours=%t", isLive, options.Ours != nil), func(t *testing.T) {
-					w := newWorkspace(t, cluster, "echo 0 >log")
-					resumed := w.resumeCommittedChange("echo once | tee -a job log", isLive).execute("rm job; echo 0 >log")
-					defer resumed.discard()
-					w.change("rm job")
-					require.Equal(t, []string{"job", "log"}, listConflictPaths(resumed.failRebase(client.RebaseOptions{Live: isLive, Merge: client.MergeUnion})))
-					resumed.execute("echo once >job").failCommit(union, client.ErrConflict)
+		mixedChoices := client.RebaseOptions{Ours: []string{"draft"}, Theirs: []string{"final"}}
+		for name, c := range map[string]struct {
+			checkpointedScript, resumedScript, target string
+			options                                   client.RebaseOptions
+		}{
+			"later move":               {"echo stub >final", "mv draft final", "final", chooseTheirs(".")},
+			"later move, named target": {"echo stub >final", "mv draft final", "final", chooseTheirs("final")},
+			"rewritten move":           {"echo stub >final", "(echo title; cat draft) >final; rm draft", "final", chooseTheirs(".")},
+			"move into a directory":    {"rm notes; mkdir notes", "mv draft notes/final", "notes/final", chooseTheirs(".")},
+			"checkpointed move":        {"mv draft final", "true", "final", mixedChoices},
+			"recreated source":         {"mv draft final; echo next >draft", "true", "final", mixedChoices},
+		} {
+			t.Run(name, func(t *testing.T) {
+				w := newWorkspace(t, cluster, "echo confirmed >draft; echo 0 >notes")
+				resumed := w.resumeCommittedChange(c.checkpointedScript, false).execute(c.resumedScript)
+				w.restoreGeneration(1)
+				require.Equal(t, []string{c.target}, listConflictPaths(resumed.failRebase(c.options)))
+				resumed.rebase(chooseOurs("."))
+				resumed.commit(plain)
+				require.Contains(t, w.readHead()[c.target], "confirmed\n")
+			})
+		}
+		t.Run("theirs for both paths restores the source", func(t *testing.T) {
+			w := newWorkspace(t, cluster, "echo confirmed >draft")
+			resumed := w.resumeCommittedChange("mv draft final", false)
+			w.restoreGeneration(1)
+			resumed.rebase(chooseTheirs("."))
+			require.Equal(t, files{"draft": "confirmed\n"}, resumed.readFiles())
+		})
+	})
+}
 
-					options.Live = isLive
-					resumed.execute("rm job").rebase(options)
-					resumed.rebase(client.RebaseOptions{Live: isLive})
-					resumed.commit(plain)
-					require.Equal(t, files{"log": expectedLog}, w.readHead())
-				})
-			}
+func TestTheirsMustNameAPossiblyRenamedCheckpointedFile(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "")
+		resumed := w.resumeCommittedChange("echo id,name >header.csv", false).execute("(cat header.csv; echo 1,b) >b.csv; rm header.csv")
+		require.Equal(t, []string{"b.csv"}, listConflictPaths(resumed.failRebase(chooseTheirs("."))))
+		resumed.rebase(client.RebaseOptions{Ours: []string{"b.csv"}, Theirs: []string{"."}})
+		require.Equal(t, files{"header.csv": "id,name\n", "b.csv": "id,name\n1,b\n"}, resumed.readFiles())
+	})
+}
+
+func TestRebaseIgnoresAnUndoneChangeOfAnEarlierCheckpoint(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, options := range []client.RebaseOptions{{}, chooseOurs(".")} {
+			w := newWorkspace(t, cluster, "echo base >config")
+			original := w.mount(0, "echo debug >>config")
+			original.checkpoint()
+			original.execute("echo base >config; echo 1 >step1").commit(plain)
+			original.rebase(client.RebaseOptions{})
+			resumed := w.resume(1, original.checkpoint()).execute("echo 2 >step2")
+			original.execute("echo confirmed >>config").commit(plain)
+			resumed.rebase(options)
+			resumed.commit(plain)
+			require.Equal(t, files{"config": "base\nconfirmed\n", "step1": "1\n", "step2": "2\n"}, w.readHead())
 		}
 	})
 }
@@ -186,6 +224,9 @@ func TestRebaseHidesTheCommitOfSomeStashedChanges(t *testing.T) {
 		}
 		w := newWorkspace(t, cluster, "git init -q -b main; git config maintenance.auto false; git commit -q --allow-empty -m base")
 		commitAfterStash(w, w.resumeCommittedChange("git -c core.logAllRefUpdates=false branch job", false), ".git/refs/heads/job")
+
+		w = newWorkspace(t, cluster, "echo 0 >log")
+		commitAfterStash(w, w.resumeCommittedChange("echo once >job", false), "job")
 
 		w = newWorkspace(t, cluster, "mkdir __pycache__")
 		commitAfterStash(w, w.resumeCommittedChange("echo once >__pycache__/job", false), "__pycache__/job")

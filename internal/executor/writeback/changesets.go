@@ -33,8 +33,6 @@ const (
 	reasonCommittedCopy = "another mount has committed this change from the same checkpoint"
 	reasonPossibleCopy  = "another mount may have committed this change from the same checkpoint, but that history was collected: " +
 		"if none did, keep it with --ours; --theirs drops a change of a path that the head has unchanged only if it names that path"
-	reasonStashedCopy = "this mount has undone or stashed a checkpointed change of the path, which another mount of the same checkpoint may have committed: " +
-		"choose a side, and do not apply the change again after --theirs"
 	// maxChangeSets bounds the change sets of one commit.
 	maxChangeSets = 4096
 )
@@ -217,27 +215,6 @@ func (l *CommitState) addCommittedCopies(ctx context.Context, committed map[stri
 		}
 	}
 	return nil
-}
-
-// addStashedCopies is addCommittedCopies for the paths that have a change set and no change, except the former paths of changes.
-// A rebase advances their base, after which storage no longer reports the other mount's commit.
-func (l *CommitState) addStashedCopies(ctx context.Context, committed map[string]*pb.Conflict, changes changeList) error {
-	isFormerPath := map[string]bool{}
-	for _, listed := range changes {
-		for _, formerPath := range l.checkpointedFiles[listed.GetPath()].GetFormerPaths() {
-			isFormerPath[string(formerPath)] = true
-		}
-	}
-	var copies []*pb.CheckpointedChange
-	for path, saved := range l.saved {
-		if saved.changeSetID == "" || isFormerPath[path] {
-			continue
-		}
-		if _, isChanged := changes.find(path); !isChanged {
-			copies = append(copies, l.newCheckpointedChange(path, []byte(saved.changeSetID)))
-		}
-	}
-	return l.queryCommittedCopies(ctx, committed, copies)
 }
 
 func (l *CommitState) newCheckpointedChange(path string, changeSetID []byte) *pb.CheckpointedChange {

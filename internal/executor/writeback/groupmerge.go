@@ -44,9 +44,7 @@ func (m *merger) mergeGroups(ctx context.Context, changes changeList, replacedHe
 	if err := g.mergeRevertedReplays(ctx, changes); err != nil {
 		return nil, err
 	}
-	if err := g.mergeCommittedChanges(ctx, changes, committed, requestedChoices); err != nil {
-		return nil, err
-	}
+	g.mergeCommittedChanges(changes, committed, requestedChoices)
 	return slices.DeleteFunc(slices.Clone(changes), func(listed listedChange) bool { return g.isDecided[listed.GetPath()] }), g.classifier.readErr
 }
 

@@ -110,6 +110,8 @@ type merger struct {
 	isRecreated map[string]bool
 	// isOverridden has the regenerable paths that upstream changed, and that the mount deleted with their directory.
 	isOverridden map[string]bool
+	// isDroppedCopy has the paths whose changes dropCommittedChange dropped.
+	isDroppedCopy map[string]bool
 	// deletedOutputs has the regenerable paths of upstream that resolveSurvivor deleted, for checkDeletedOutputs.
 	deletedOutputs []string
 	// upstreamSources is filled by mayBeUpstreamMove.
@@ -128,7 +130,7 @@ func (c *contentCache) newMerger(mode pb.MergeMode, head manifest.Tree, readThei
 	return &merger{
 		contentCache: c, mode: mode, head: head, readTheirs: readTheirs, isDeletedTwice: map[string]bool{}, isRecreated: map[string]bool{},
 		choices: map[string]side{}, entries: map[string]manifest.Entry{}, merged: map[string][]byte{}, unresolved: map[string]string{},
-		isOverridden: map[string]bool{},
+		isOverridden: map[string]bool{}, isDroppedCopy: map[string]bool{},
 	}
 }
 

@@ -2,6 +2,7 @@ package writeback
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/quillfern/snapws/internal/apierror"
@@ -66,7 +67,7 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	m := contents.newMerger(request.GetMerge(), head.Tree(), func(ctx context.Context, entry manifest.Entry) ([]byte, error) {
 		return readFile(entry, func(index int) ([]byte, error) { return head.ReadChunk(ctx, entry.GetChunk(index), nil) })
 	})
-	m.choices = choices
+	m.choices = maps.Clone(choices) // mergeGroup adds the roots of groups.
 	if err := l.followRenamedChanges(ctx, capture, changes, false); err != nil {
 		return nil, err
 	}
@@ -87,9 +88,6 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 	if err := l.explainCommittedChanges(listUndecidedConflicts(committed, isDecided), reasonCommittedCopy); err != nil {
 		return nil, err
 	}
-	if err := l.addStashedCopies(ctx, committed, changes); err != nil {
-		return nil, err
-	}
 	ownChanges, replacedDirectories := changes, l.findReplacedDirectories(capture, changes)
 	if changes, err = m.mergeGroups(ctx, changes, replacedDirectories, committed); err != nil {
 		return nil, err
@@ -107,6 +105,9 @@ func (l *CommitState) PlanRebase(ctx context.Context, request *pb.RebaseRequest,
 		return nil, err
 	}
 	m.undoDroppedMoves(omittedMoves)
+	if err := m.checkDroppedMoveTargets(ctx, ownChanges, choices); err != nil {
+		return nil, err
+	}
 	for _, path := range slices.DeleteFunc(lostPaths, isDecided) {
 		m.unresolved[path] = reasonLostCommit
 	}
