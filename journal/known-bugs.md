@@ -559,6 +559,7 @@ Nobody has reproduced these on the current code. Most come from reading it, and 
 
 Mounts:
 
+- Once, a `rebase` failed as `internal` 29 ms into a storage node's power loss. A node reports `EIO` from a read of its state as `internal`, so the executor asks no other node.
 - After a restart from an older data directory, a copy's rebase may bring back an empty directory that the run deleted.
 - Before Linux 6.5, a rebase briefly exposes an empty, writable mount point. `umount -l` and a restart may put two writable overlays on one upper directory.
 - A live rebase renames into a mounted overlay's upper directory, which the kernel calls undefined.
