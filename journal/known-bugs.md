@@ -130,6 +130,13 @@ Every open bug, worst first, for testers. IDs such as P1 are those of [promises.
 - **Why no fix:** The fix covers two renames to one name, and a merge or rebase after a commit of a former name. Other different names need a record of the source path in storage, and so a new format version, which was not tried.
 - **Test:** `TestCheckpointedFileIsCommittedTwiceAfterAnUnmatchedRename` and `TestCheckpointedFileIsMergedTwiceAfterRenamesToOnePath` in `test/writeback`, as expected failures.
 
+### [`rebase --theirs` drops both names of a file that was moved onto an upstream file](bugs/theirs-drops-a-move-onto-an-upstream-file.md)
+
+- **Trigger:** A mount runs `mv draft final`, and another commit creates `final`. `rebase --theirs .` takes upstream's `final` and keeps the deletion of `draft`, which the next commit saves.
+- **Cause:** Only the target conflicts, and the check for dropped move targets covers only committed checkpointed changes (P1). This is from reading the code.
+- **Why no fix:** No fix was tried.
+- **Test:** `TestTheirsDropsBothNamesOfAMoveOntoAnUpstreamFile` in `test/writeback`, as an expected failure.
+
 ### [`rebase --theirs` keeps a checkpointed Git branch that upstream deleted](bugs/theirs-keeps-a-checkpointed-git-branch.md)
 
 - **Trigger:** One mount commits a checkpointed change of a Git directory, such as a new branch, and a later commit or a `restore` undoes it. The rebase of another mount of that checkpoint conflicts, and `--theirs` keeps the change.

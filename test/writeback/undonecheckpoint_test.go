@@ -153,6 +153,7 @@ func TestTheirsDoesNotDropBothNamesOfACheckpointedPath(t *testing.T) {
 			"later move":               {"echo stub >final", "mv draft final", "final", chooseTheirs(".")},
 			"later move, named target": {"echo stub >final", "mv draft final", "final", chooseTheirs("final")},
 			"rewritten move":           {"echo stub >final", "(echo title; cat draft) >final; rm draft", "final", chooseTheirs(".")},
+			"edit and recreation":      {"echo stub >final", "mv draft final; sed -i 1ititle final; touch draft", "final", chooseTheirs(".")},
 			"move into a directory":    {"rm notes; mkdir notes", "mv draft notes/final", "notes/final", chooseTheirs(".")},
 			"checkpointed move":        {"mv draft final", "true", "final", mixedChoices},
 			"recreated source":         {"mv draft final; echo next >draft", "true", "final", mixedChoices},
@@ -173,6 +174,22 @@ func TestTheirsDoesNotDropBothNamesOfACheckpointedPath(t *testing.T) {
 			w.restoreGeneration(1)
 			resumed.rebase(chooseTheirs("."))
 			require.Equal(t, files{"draft": "confirmed\n"}, resumed.readFiles())
+		})
+	})
+}
+
+func TestTheirsDropsBothNamesOfAMoveOntoAnUpstreamFile(t *testing.T) {
+	runOnEachBackend(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		w := newWorkspace(t, cluster, "echo confirmed >draft")
+		r := w.mount(0, "mv draft final")
+		w.change("echo stub >final")
+		expectedfailure.Run(t, "theirs-drops-a-move-onto-an-upstream-file", `^the mount has only map\["final":"stub\\n"\]$`, func() error {
+			if _, err := r.client.Rebase(t.Context(), r.Path, chooseTheirs(".")); err != nil {
+				requireCode(t, err, client.ErrConflict)
+			} else if actual := r.readFiles(); actual["draft"] != "confirmed\n" {
+				return fmt.Errorf("the mount has only %q", actual)
+			}
+			return nil
 		})
 	})
 }

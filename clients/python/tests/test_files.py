@@ -93,6 +93,7 @@ def test_generation_id_refuses_another_generation(client: snapws.Client, socket:
         client.put(workspace, "file", b"edited", base_generation=2, generation_id="xy")
 
 
-def test_put_refuses_a_negative_base_generation(client, workspace):
-    with pytest.raises(snapws.InvalidArgumentError, match="base_generation is -1"):
-        client.put(workspace, "file", b"content", base_generation=-1)
+@pytest.mark.parametrize("generation", [-1, 2**64, 1.5, True, None])
+def test_put_refuses_an_invalid_base_generation(client, workspace, generation):
+    with pytest.raises(snapws.InvalidArgumentError, match=f"base_generation is {generation},"):
+        client.put(workspace, "file", b"content", base_generation=generation)

@@ -31,8 +31,18 @@ const claimDirectoryPrefix = "/tmp/snapws-ports-"
 
 func getClaimDirectory() string { return claimDirectoryPrefix + strconv.Itoa(os.Getuid()) }
 
+// createClaimDirectory makes a new directory readable by other users, whatever the umask.
+func createClaimDirectory(path string) error {
+	if err := os.Mkdir(path, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o755)
+}
+
 func allocatePorts(clusterDirectory string, count int) ([]int, error) {
-	if err := os.MkdirAll(getClaimDirectory(), 0o755); err != nil { // Other users read the claims.
+	if err := createClaimDirectory(getClaimDirectory()); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(getClaimDirectory(), "lock"))

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,13 @@ func TestUsersDoNotShareAPortBlock(t *testing.T) {
 	require.False(t, isClaimedByAnotherUser(filepath.Join(firstClaims, name)), "the claim is the user's own")
 	require.NoError(t, os.Remove(firstCluster))
 	require.False(t, isClaimedByAnotherUser(filepath.Join(secondClaims, name)), "the claim is stale")
+}
+
+func TestClaimDirectoryIgnoresTheUmask(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "claims")
+	defer syscall.Umask(syscall.Umask(0o077))
+	require.NoError(t, createClaimDirectory(path))
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o755), info.Mode().Perm())
 }

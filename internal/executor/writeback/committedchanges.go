@@ -57,7 +57,7 @@ func (m *merger) isWithinDroppedCopy(path string) bool {
 }
 
 // checkDroppedMoveTargets adds a conflict for each file or link that dropCommittedChange dropped, if entries also remove its source from the head.
-// A rewritten file can derive from any deleted one, so requestedChoices must then name its path.
+// A rewritten file can derive from any deleted or replaced one, so requestedChoices must then name its path.
 func (m *merger) checkDroppedMoveTargets(ctx context.Context, changes changeList, requestedChoices map[string]side) error {
 	if len(m.isDroppedCopy) == 0 {
 		return nil
@@ -73,9 +73,7 @@ func (m *merger) checkDroppedMoveTargets(ctx context.Context, changes changeList
 	for c := range changes.all() {
 		if upstream := m.head.Get(c.after.Path); isRemoved(upstream) && upstream.Size > 0 {
 			removedPaths[getContentKey(upstream)] = upstream.Path
-			if c.after.Kind != upstream.Kind {
-				deletedPath = cmp.Or(deletedPath, upstream.Path)
-			}
+			deletedPath = cmp.Or(deletedPath, upstream.Path)
 		}
 	}
 	for c := range changes.all() {
@@ -90,7 +88,7 @@ func (m *merger) checkDroppedMoveTargets(ctx context.Context, changes changeList
 		if source != "" {
 			m.unresolved[path] = fmt.Sprintf("moved here from %q, and --theirs would drop both names: keep it with --ours, or undo its change in the mount", source)
 		} else if deletedPath != "" && requestedChoices[path] != theirs {
-			m.unresolved[path] = fmt.Sprintf("it may be an edited move of a deleted file, such as %q: %s", deletedPath, namedChoiceAdvice)
+			m.unresolved[path] = fmt.Sprintf("it may be an edited move of a deleted or replaced file, such as %q: %s", deletedPath, namedChoiceAdvice)
 		}
 	}
 	return nil

@@ -131,8 +131,8 @@ def put(
     """
     if delete != (content is None) or isinstance(content, str | io.TextIOBase):
         raise InvalidArgumentError("expected either delete=True, or content as bytes or a binary file")
-    if base_generation < 0:
-        raise InvalidArgumentError(f"base_generation is {base_generation}, expected a generation number")
+    if type(base_generation) is not int or not 0 <= base_generation < 2**64:
+        raise InvalidArgumentError(f"base_generation is {base_generation!r}, expected a generation number")
     request = {
         "workspace": workspace,
         "path": operations._encode_path(path),
