@@ -146,12 +146,14 @@ func (s *Segment) link() error {
 	if s.published || s.state != stateCurrent && s.plan == nil {
 		return nil
 	}
-	if err := os.MkdirAll(filepath.Dir(s.path), directoryMode); err != nil {
+	if err := os.MkdirAll(filepath.Dir(s.path), directoryMode); err != nil && !errors.Is(err, unix.ENOENT) {
 		return err
 	}
 	before := s.takeStamp()
 	// A file that was inherited from another mount namespace cannot be linked. It then counts as deleted, so CheckSegments copies it.
-	if err := unix.Linkat(unix.AT_FDCWD, s.getDescriptorPath(), unix.AT_FDCWD, s.path, unix.AT_SYMLINK_FOLLOW); err != nil && !errors.Is(err, unix.EXDEV) {
+	// So does a file whose directory another program has just deleted.
+	err := unix.Linkat(unix.AT_FDCWD, s.getDescriptorPath(), unix.AT_FDCWD, s.path, unix.AT_SYMLINK_FOLLOW)
+	if err != nil && !errors.Is(err, unix.EXDEV) && !errors.Is(err, unix.ENOENT) {
 		return &os.PathError{Op: "link", Path: s.path, Err: err}
 	}
 	s.published, s.stamp = true, makeStamp(s.file.Stat())
